@@ -1,0 +1,29 @@
+package dev.hindsight.algebra;
+
+import java.util.List;
+
+/**
+ * One aggregate of a group, bound to a slot.
+ *
+ * @param arguments one expression; for {@code COUNT(*)} none; for {@code COUNT(DISTINCT *)} the
+ *     variables in scope
+ * @param star whether the argument is {@code *}, so that unbound values count too
+ */
+public record Aggregate(
+    int slot,
+    Kind kind,
+    boolean distinct,
+    boolean star,
+    List<Expression> arguments,
+    String separator) {
+  /** The set functions of SPARQL 1.1. */
+  public enum Kind {
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    AVG,
+    SAMPLE,
+    GROUP_CONCAT
+  }
+}

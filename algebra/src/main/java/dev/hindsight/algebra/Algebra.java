@@ -1,0 +1,77 @@
+package dev.hindsight.algebra;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The SPARQL algebra over numbered variables.
+ *
+ * <p>A variable that a subquery does not project has a slot of its own. Blank nodes of the query
+ * are variables. Paths are spelled out as joins, unions and filters, down to their {@link
+ * Closure}s.
+ */
+public sealed interface Algebra {
+  /** A triple pattern in the active graph. */
+  record Triple(Operand subject, Operand predicate, Operand object) implements Algebra {}
+
+  /**
+   * The distinct pairs joined by repeating a step: {@code ?}, {@code *} or {@code +}.
+   *
+   * @param step binds the slots {@code from} and {@code to}; none of its slots is used outside it
+   * @param reflexive whether no step at all counts ({@code ?} and {@code *})
+   * @param transitive whether many steps count ({@code +} and {@code *})
+   */
+  record Closure(
+      Operand subject,
+      Operand object,
+      Algebra step,
+      int from,
+      int to,
+      boolean reflexive,
+      boolean transitive)
+      implements Algebra {}
+
+  /** A join in any order. With no inputs, the one empty solution. */
+  record Join(List<Algebra> inputs) implements Algebra {}
+
+  record LeftJoin(Algebra left, Algebra right, List<Expression> conditions) implements Algebra {}
+
+  record Minus(Algebra left, Algebra right) implements Algebra {}
+
+  record Union(List<Algebra> inputs) implements Algebra {}
+
+  /** Keeps the solutions that pass every condition. */
+  record Filter(Algebra input, List<Expression> conditions) implements Algebra {}
+
+  record Extend(Algebra input, int slot, Expression value) implements Algebra {}
+
+  /** Inline data. A cell is a constant or a parameter; a variable there means {@code UNDEF}. */
+  record Values(List<Integer> slots, List<List<Operand>> rows) implements Algebra {}
+
+  record Graph(Operand name, Algebra input) implements Algebra {}
+
+  /**
+   * A remote endpoint's solutions.
+   *
+   * @param query a whole SELECT query for the endpoint, with its constants in place
+   * @param variables the slot of each variable that it selects, by name
+   */
+  record Service(Operand endpoint, String query, Map<String, Integer> variables, boolean silent)
+      implements Algebra {}
+
+  /** Groups by slots. Keys that are expressions have been bound by an {@link Extend} below. */
+  record Group(Algebra input, List<Integer> keys, List<Aggregate> aggregates) implements Algebra {}
+
+  record Order(Algebra input, List<SortKey> keys) implements Algebra {}
+
+  record Project(Algebra input, List<Integer> slots) implements Algebra {}
+
+  /** Its input is a {@link Project}. */
+  record Distinct(Algebra input) implements Algebra {}
+
+  /** OFFSET and LIMIT. With no limit, it is {@link Long#MAX_VALUE}. */
+  record Window(Algebra input, long offset, long limit) implements Algebra {}
+
+  /** One key of an {@link Order}. */
+  record SortKey(Expression value, boolean descending) {}
+}

@@ -1,0 +1,17 @@
+package dev.hindsight.algebra;
+
+import java.util.List;
+
+/** A SPARQL expression. */
+public sealed interface Expression permits Operand, Expression.Call, Expression.Exists {
+  /**
+   * An operator or function.
+   *
+   * @param function an operator's symbol ({@code &&}, {@code !}, {@code <=}), a built-in's
+   *     lower-case name ({@code regex}, {@code in}, {@code notin}, {@code bound}), or an IRI
+   */
+  record Call(String function, List<Expression> arguments) implements Expression {}
+
+  /** The planner turns this into a variable, so the evaluator never sees it. */
+  record Exists(Algebra pattern) implements Expression {}
+}

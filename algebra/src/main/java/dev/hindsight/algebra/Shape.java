@@ -1,0 +1,25 @@
+package dev.hindsight.algebra;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What queries share when they differ only in constants, prefixes and variable names. Predicates
+ * stay in the shape; other constants become parameters. Shapes are equal when their ids are.
+ *
+ * @param id 32 hex digits: a hash of everything else here
+ * @param root the pattern with its modifiers; for ASK, limited to one row
+ * @param outputs the slots that a caller reads, in order
+ * @param slots how many variables there are
+ */
+public record Shape(String id, Algebra root, List<Integer> outputs, int slots, int parameters) {
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Shape shape && id.equals(shape.id);
+  }
+
+  @Override
+  public int hashCode() {
+    return id.hashCode();
+  }
+}

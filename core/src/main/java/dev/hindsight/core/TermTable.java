@@ -1,0 +1,97 @@
+package dev.hindsight.core;
+
+import java.util.Arrays;
+
+/** Terms in one growing array, numbered densely from 1. For one thread at a time. */
+public final class TermTable implements Terms {
+  private byte[] arena = new byte[1024];
+  private int[] ends = new int[32];
+  private long[] hashes = new long[32];
+  private int[] buckets = new int[64];
+  private int size;
+
+  @Override
+  public int intern(byte[] array, int offset, int length) {
+    long hash = Term.hash(array, offset, length);
+    int bucket = bucketOf(hash, array, offset, length);
+    if (buckets[bucket] != UNBOUND) {
+      return buckets[bucket];
+    }
+    int start = ends[size];
+    if (length > arena.length - start) {
+      arena = Arrays.copyOf(arena, Encoder.grownLength(arena.length, (long) start + length));
+    }
+    System.arraycopy(array, offset, arena, start, length);
+    int id = ++size;
+    ends[id] = start + length;
+    hashes[id] = hash;
+    buckets[bucket] = id;
+    if (size + 1 == ends.length) {
+      grow();
+    }
+    return id;
+  }
+
+  /** The id of a term, or {@link #UNBOUND} if it was never interned. */
+  public int find(byte[] array, int offset, int length) {
+    return buckets[bucketOf(Term.hash(array, offset, length), array, offset, length)];
+  }
+
+  @Override
+  public void read(int id, Slice into) {
+    into.set(arena, ends[id - 1], ends[id] - ends[id - 1]);
+  }
+
+  /** The term's {@link Term#hash}. */
+  public long hash(int id) {
+    return hashes[id];
+  }
+
+  /** The number of terms, which is also the highest id. */
+  public int size() {
+    return size;
+  }
+
+  public long bytesUsed() {
+    return ends[size] + 20L * size;
+  }
+
+  /** Forgets every term but the first {@code kept}. Their ids will be given out again. */
+  public void truncate(int kept) {
+    int mask = buckets.length - 1;
+    // Newest first: no older term's probe sequence passes over a newer term's bucket.
+    for (; size > kept; size--) {
+      int bucket = (int) hashes[size] & mask;
+      while (buckets[bucket] != size) {
+        bucket = (bucket + 1) & mask;
+      }
+      buckets[bucket] = UNBOUND;
+    }
+  }
+
+  private int bucketOf(long hash, byte[] array, int offset, int length) {
+    int mask = buckets.length - 1;
+    for (int bucket = (int) hash & mask; ; bucket = (bucket + 1) & mask) {
+      int id = buckets[bucket];
+      if (id == UNBOUND
+          || (hashes[id] == hash
+              && Arrays.equals(arena, ends[id - 1], ends[id], array, offset, offset + length))) {
+        return bucket;
+      }
+    }
+  }
+
+  private void grow() {
+    ends = Arrays.copyOf(ends, 2 * ends.length);
+    hashes = Arrays.copyOf(hashes, ends.length);
+    buckets = new int[2 * ends.length];
+    int mask = buckets.length - 1;
+    for (int id = 1; id <= size; id++) {
+      int bucket = (int) hashes[id] & mask;
+      while (buckets[bucket] != UNBOUND) {
+        bucket = (bucket + 1) & mask;
+      }
+      buckets[bucket] = id;
+    }
+  }
+}

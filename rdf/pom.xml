@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.hindsight</groupId>
+    <artifactId>hindsight</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hindsight-rdf</artifactId>
+  <description>The bridge to Apache Jena: terms and RDF syntaxes.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.jena</groupId>
+      <artifactId>jena-arq</artifactId>
+    </dependency>
+  </dependencies>
+</project>

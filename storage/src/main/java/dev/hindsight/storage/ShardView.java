@@ -1,0 +1,56 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard as of one version, for one thread. Its terms have positive ids, which mean nothing
+ * outside this view. It keeps its files open until it is closed.
+ */
+public interface ShardView extends AutoCloseable {
+  /** In a pattern, any term. From {@link #find}, no term. */
+  int ANY = 0;
+
+  /**
+   * The id of an encoded term, or {@link #ANY}. Its answer never changes while the view is open.
+   */
+  int find(byte[] array, int offset, int length);
+
+  void read(int id, Slice into);
+
+  /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
+  Cursor cursor();
+
+  @Override
+  void close();
+
+  /** Reads the matches of a pattern into columns. */
+  interface Cursor {
+    /**
+     * Starts on the distinct triples that match in any of some graphs.
+     *
+     * @param graphs null for every graph
+     */
+    void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs);
+
+    /** Like {@link #seekTriples}, with one match for each graph that holds the triple. */
+    void seekQuads(int subject, int predicate, int object, int @Nullable [] graphs);
+
+    /**
+     * Writes further matches from index {@code from} and below index {@code to}, skipping columns
+     * that are null.
+     *
+     * @return how many: fewer than there was room for only if the matches have run out
+     */
+    int next(
+        int @Nullable [] subjects,
+        int @Nullable [] predicates,
+        int @Nullable [] objects,
+        int @Nullable [] graphs,
+        int from,
+        int to);
+
+    /** Passes over all further matches and says how many they were, mostly without reading them. */
+    long skipAll();
+  }
+}

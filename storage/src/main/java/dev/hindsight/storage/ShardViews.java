@@ -1,0 +1,13 @@
+package dev.hindsight.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The shards that a node can read. */
+public interface ShardViews {
+  /**
+   * Opens a shard as of a version. The future is already complete when the shard has applied {@code
+   * lastCommit}, its last commit at or below that version; otherwise it waits for a bounded time,
+   * and may complete on any thread. It fails as {@code NOT_READY} or {@code VERSION_GONE}.
+   */
+  CompletableFuture<ShardView> open(int shard, long version, long lastCommit);
+}

@@ -1,0 +1,5 @@
+/** One shard on disk: segments, the delta and merges. */
+@NullMarked
+package dev.hindsight.storage;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,29 @@
+package dev.hindsight.wire;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Requests and replies between named nodes.
+ *
+ * <p>A call made on an event loop uses that loop's own connection and completes on that loop. Calls
+ * and replies made in one turn of a loop leave in one packet per peer. A failure is always a {@link
+ * HindsightException}: the handler's own, or {@code NODE_UNREACHABLE}, after which the request may
+ * or may not have been handled.
+ */
+public interface Network {
+  /** Serves one kind of request. It runs on an event loop, so it must not block. */
+  interface Handler {
+    CompletableFuture<byte[]> handle(byte[] request);
+  }
+
+  /** This node's name. */
+  String self();
+
+  CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis);
+
+  /** Sends a request that has no reply, and may be lost. */
+  void tell(String node, Service service, byte[] request);
+
+  /** Until a service has its handler, requests for it fail as {@code NOT_READY}. */
+  void serve(Service service, Handler handler);
+}

@@ -1,0 +1,12 @@
+package dev.hindsight.wire;
+
+/** Who a request is for. Each service lays out its own messages. Ordinals are sent: only append. */
+public enum Service {
+  LEDGER,
+  REPLICA,
+  FRAGMENT,
+  KEY_FILTER,
+  PLANNER,
+  GUARD,
+  NODE
+}
