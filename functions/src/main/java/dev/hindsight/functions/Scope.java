@@ -2,6 +2,7 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import java.util.function.Supplier;
 
 /** What expressions need from the run that evaluates them. */
 public interface Scope {
@@ -14,4 +15,10 @@ public interface Scope {
 
   /** Throws if the run must stop. Long loops, such as a regular expression's, call it. */
   void checkpoint();
+
+  /**
+   * The run's own object for a key, made on first use: scratch space and parsed parameters. Keys
+   * are compared by identity. It is called for every row, and the supplier never calls it again.
+   */
+  <T> T local(Object key, Supplier<T> initial);
 }
