@@ -56,11 +56,5 @@
       <version>5.3.2</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.eclipse.rdf4j</groupId>
-      <artifactId>rdf4j-queryresultio-sparqljson</artifactId>
-      <version>5.3.2</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
