@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** A small graph and a query stream that shows learned against baseline latency. */
+@SuppressWarnings({"DoNotCallSuggester", "ObjectToString", "UnusedVariable"})
 public final class Showcase {
   /**
    * One interval of the stream. Latencies are in milliseconds; a refused or failed query counts as
@@ -23,12 +24,12 @@ public final class Showcase {
 
   /** The stores that the cluster must have. */
   public List<String> stores() {
-    throw new UnsupportedOperationException();
+    throw new IllegalStateException(this + " is not built yet");
   }
 
   /** Bulk loads the graph, reporting the edges sent so far, and returns their number. */
   public long load(URI gateway, LongConsumer progress) throws IOException {
-    throw new UnsupportedOperationException();
+    throw new IllegalStateException(this + " is not built yet");
   }
 
   /**
@@ -42,6 +43,6 @@ public final class Showcase {
       int intervalSeconds,
       Consumer<Interval> listener)
       throws IOException {
-    throw new UnsupportedOperationException();
+    throw new IllegalStateException(this + " is not built yet");
   }
 }
