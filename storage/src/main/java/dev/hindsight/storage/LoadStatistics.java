@@ -1,0 +1,29 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Term;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What a bulk load holds. Those of a store's shards add up to the store's with {@link #plus}. */
+public record LoadStatistics(
+    long quads, Set<Term> graphs, Map<Term, PredicateStatistics> predicates) {
+  public static final LoadStatistics EMPTY = new LoadStatistics(0, Set.of(), Map.of());
+
+  /** One predicate. A triple that went into two segments counts twice. */
+  public record PredicateStatistics(long triples, Degrees subjects, Degrees objects) {
+    PredicateStatistics plus(PredicateStatistics other) {
+      return new PredicateStatistics(
+          triples + other.triples, subjects.plus(other.subjects), objects.plus(other.objects));
+    }
+  }
+
+  public LoadStatistics plus(LoadStatistics other) {
+    Set<Term> allGraphs = new HashSet<>(graphs);
+    allGraphs.addAll(other.graphs);
+    Map<Term, PredicateStatistics> all = new HashMap<>(predicates);
+    other.predicates.forEach((term, more) -> all.merge(term, more, PredicateStatistics::plus));
+    return new LoadStatistics(quads + other.quads, allGraphs, all);
+  }
+}
