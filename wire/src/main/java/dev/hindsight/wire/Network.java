@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * or may not have been handled.
  */
 public interface Network {
+  /** A larger request or reply fails as {@code REQUEST_TOO_LARGE}. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
   /** Serves one kind of request. It runs on an event loop, so it must not block. */
   interface Handler {
     CompletableFuture<byte[]> handle(byte[] request);

@@ -1,0 +1,59 @@
+package dev.hindsight.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.stream.Stream;
+
+/**
+ * One message. Layout: body length (4 bytes, big-endian), kind (1), service (1), call id (4), body.
+ */
+record Frame(Kind kind, int service, int id, byte[] body) {
+  static final int HEADER_BYTES = 10;
+  static final byte[] EMPTY = new byte[0];
+
+  /** Ordinals are sent: only append. */
+  enum Kind {
+    /** A caller's first frame. See {@link #hello}. */
+    HELLO,
+    CALL,
+    TELL,
+    REPLY,
+    /** The body is an error code's name and a message. */
+    FAILURE,
+    PING,
+    /** A sign of life: the answer to a hello, to a ping, or to a long stretch of input. */
+    PONG,
+    /** Turns down a hello. The body is the reason. */
+    REFUSAL
+  }
+
+  static Frame signal(Kind kind) {
+    return new Frame(kind, 0, 0, EMPTY);
+  }
+
+  /** Names the protocol version, the cluster and the node that the caller means to reach. */
+  static Frame hello(String cluster, String callee) {
+    return new Frame(Kind.HELLO, 0, 0, ("hindsight 1 " + cluster + " " + callee).getBytes(UTF_8));
+  }
+
+  static Frame failure(int id, HindsightException failure) {
+    byte[] body =
+        new Encoder().string(failure.code().name()).string(failure.getMessage()).toBytes();
+    return new Frame(Kind.FAILURE, 0, id, body);
+  }
+
+  HindsightException asFailure() {
+    Decoder decoder = new Decoder(body);
+    String name = decoder.string();
+    ErrorCode code =
+        Stream.of(ErrorCode.values())
+            .filter(known -> known.name().equals(name))
+            .findAny()
+            .orElse(ErrorCode.INTERNAL);
+    return new HindsightException(code, decoder.string());
+  }
+}

@@ -1,0 +1,162 @@
+package dev.hindsight.wire;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Network} over sockets. It owns the node's event loops, which HTTP shares. */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+  private final String cluster;
+  private final String self;
+  private final EventLoopGroup loops;
+  private final Sockets sockets;
+  private final Services services;
+  private final List<Switchboard> boards = new ArrayList<>();
+  private final IdentityHashMap<EventExecutor, Switchboard> boardsByLoop = new IdentityHashMap<>();
+  private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  /**
+   * Starts the loops. A node then calls {@link #listen}; a mere caller need not.
+   *
+   * @param cluster the cluster's id; nodes of other clusters are turned away
+   * @param credentials null for plain connections, which are accepted only from this machine
+   */
+  public NettyNetwork(
+      String cluster, String self, int loopCount, @Nullable Credentials credentials) {
+    this.cluster = cluster;
+    this.self = self;
+    this.loops = Loops.create("loop", loopCount);
+    this.sockets = new Sockets(credentials);
+    this.services = new Services(self);
+    for (EventExecutor loop : loops) {
+      Switchboard board = new Switchboard(this, (EventLoop) loop);
+      boards.add(board);
+      boardsByLoop.put(loop, board);
+    }
+  }
+
+  /** Accepts connections, and returns the address with the port that it got. */
+  public Address listen(Address address) {
+    Channel listener = sockets.listen(address, loops, this::accept);
+    return address instanceof Address.Tcp tcp
+        ? new Address.Tcp(tcp.host(), ((InetSocketAddress) listener.localAddress()).getPort())
+        : address;
+  }
+
+  private void accept(Channel channel) {
+    Incoming incoming = new Incoming(channel, services, hello(self));
+    channel.pipeline().addLast(new FrameDecoder(incoming::onInput), incoming);
+  }
+
+  /** Says where a node is, at any time. Connections to its former address are dropped. */
+  public void locate(String node, Address address) {
+    Address former = addresses.put(node, address);
+    if (former != null && !former.equals(address)) {
+      boards.forEach(board -> board.loop().execute(() -> board.peer(node).checkAddress()));
+    }
+  }
+
+  /** The node's loops. {@link Loops} names the channel types that run on them. */
+  public EventLoopGroup loops() {
+    return loops;
+  }
+
+  @Override
+  public String self() {
+    return self;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String node, Service service, byte[] request, long timeoutMillis) {
+    if (request.length > MAX_MESSAGE_BYTES) {
+      return CompletableFuture.failedFuture(Services.tooLarge(request));
+    }
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    long deadlineNanos =
+        System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
+    if (!withPeer(node, peer -> peer.call(service, request, deadlineNanos, reply))) {
+      reply.completeExceptionally(
+          new HindsightException(ErrorCode.NODE_UNREACHABLE, self + " is stopping"));
+    }
+    return reply;
+  }
+
+  @Override
+  public void tell(String node, Service service, byte[] request) {
+    if (request.length > MAX_MESSAGE_BYTES) {
+      throw Services.tooLarge(request);
+    }
+    Frame frame = new Frame(Frame.Kind.TELL, service.ordinal(), 0, request);
+    withPeer(node, peer -> peer.send(frame));
+  }
+
+  /** Other threads reach a given node through one loop, which keeps their messages in order. */
+  private boolean withPeer(String node, Consumer<Peer> action) {
+    if (closed) {
+      return false;
+    }
+    Switchboard own = boardsByLoop.get(Fiber.currentLoop());
+    if (own != null) {
+      action.accept(own.peer(node));
+      return true;
+    }
+    Switchboard board = boards.get(Math.floorMod(node.hashCode(), boards.size()));
+    try {
+      board.loop().execute(() -> action.accept(board.peer(node)));
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
+  }
+
+  @Override
+  public void serve(Service service, Handler handler) {
+    services.put(service, handler);
+  }
+
+  /** Fails the calls that wait, closes every socket and stops the loops. */
+  @Override
+  public void close() {
+    closed = true;
+    for (Switchboard board : boards) {
+      if (!board.loop().isShuttingDown()) {
+        board.loop().submit(() -> board.peers().forEach(Peer::close)).awaitUninterruptibly(2_000);
+      }
+    }
+    loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3_000);
+  }
+
+  @Nullable Address addressOf(String node) {
+    return addresses.get(node);
+  }
+
+  Frame hello(String callee) {
+    return Frame.hello(cluster, callee);
+  }
+
+  Sockets sockets() {
+    return sockets;
+  }
+
+  Services services() {
+    return services;
+  }
+}
