@@ -1,0 +1,62 @@
+package dev.hindsight.learning.history;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * How far the catalog is off for each kind of step, as the logarithm of a ratio, over all shapes.
+ *
+ * <p>Each class of each shape has one vote at most, however busy it is. So the spread says how much
+ * shapes disagree, which is how far a new shape should trust the mean.
+ */
+public record SharedFanOuts(Map<Long, Moments> bySignature) {
+  public static final SharedFanOuts NONE = new SharedFanOuts(Map.of());
+
+  private static final double RUNS_FOR_A_FULL_VOTE = 4;
+  private static final int MAX_SIGNATURES = 50_000;
+
+  public static SharedFanOuts of(Stream<ClassHistory> classes) {
+    Map<Long, Moments> pooled = new HashMap<>();
+    classes
+        .flatMap(history -> history.steps().values().stream())
+        .forEach(
+            step -> {
+              double vote = Math.min(1, step.runs() / RUNS_FOR_A_FULL_VOTE);
+              pooled.merge(
+                  step.signature(), Moments.of(Math.log(step.ratio()), vote), Moments::plus);
+            });
+    return new SharedFanOuts(
+        pooled.entrySet().stream()
+            .sorted(Comparator.comparingDouble(entry -> -entry.getValue().weight()))
+            .limit(MAX_SIGNATURES)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  public SharedFanOuts plus(SharedFanOuts other) {
+    Map<Long, Moments> pooled = new HashMap<>(bySignature);
+    other.bySignature.forEach((signature, votes) -> pooled.merge(signature, votes, Moments::plus));
+    return new SharedFanOuts(pooled);
+  }
+
+  public Moments votes(long signature) {
+    return bySignature.getOrDefault(signature, Moments.NONE);
+  }
+
+  public void write(Encoder out) {
+    out.list(
+        bySignature.entrySet(), (_, entry) -> entry.getValue().write(out.fixed(entry.getKey())));
+  }
+
+  public static SharedFanOuts read(Decoder in) {
+    Map<Long, Moments> pooled = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      pooled.put(in.fixed(), Moments.read(in));
+    }
+    return new SharedFanOuts(pooled);
+  }
+}

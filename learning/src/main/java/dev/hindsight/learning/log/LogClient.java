@@ -1,0 +1,160 @@
+package dev.hindsight.learning.log;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.learning.history.Batch;
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.learning.history.SharedFanOuts;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's end of the statistics log: it appends samples and decisions, and hears what the
+ * predictor publishes. All calls, and all callbacks, are on the one thread that it is given.
+ */
+public final class LogClient {
+  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long FETCH_NANOS = 2_000_000_000;
+
+  /** Runs by what has become of their samples. */
+  public record Counts(long logged, long shed, long waiting) {}
+
+  private final Network network;
+  private final Executor thread;
+  private final Partitions partitions;
+  private final Consumer<Decision> listener;
+  private final List<Link> links;
+  private volatile SharedFanOuts fanOuts = SharedFanOuts.NONE;
+
+  public LogClient(
+      List<String> planners, Network network, Executor thread, Consumer<Decision> listener) {
+    this.network = network;
+    this.thread = thread;
+    this.listener = listener;
+    partitions = new Partitions(planners);
+    links = IntStream.range(0, partitions.count()).mapToObj(Link::new).toList();
+  }
+
+  public void append(Sample sample) {
+    links.get(partitions.of(sample.shape())).outbox.offer(sample);
+  }
+
+  public void append(Decision decision) {
+    links.get(partitions.of(decision.shape())).outbox.offer(decision);
+  }
+
+  /** Sends what waits, and asks for news when it is time to. */
+  public void exchange(long nowNanos) {
+    for (Link link : links) {
+      link.send();
+      link.fetch(nowNanos);
+    }
+  }
+
+  /** Whether all has been sent, and every partition has been heard from. */
+  public boolean isSettled() {
+    return links.stream()
+        .allMatch(link -> link.holders.isEmpty() || (link.outbox.isEmpty() && link.cursor != 0));
+  }
+
+  /** The predictor's latest word. Any thread may ask. */
+  public SharedFanOuts fanOuts() {
+    return fanOuts;
+  }
+
+  public Counts counts() {
+    return links.stream()
+        .map(link -> link.outbox.counts())
+        .reduce(
+            new Counts(0, 0, 0),
+            (a, b) -> new Counts(a.logged + b.logged, a.shed + b.shed, a.waiting + b.waiting));
+  }
+
+  private final class Link {
+    final int partition;
+    final List<String> holders;
+    final Outbox outbox = new Outbox();
+    SharedFanOuts heard = SharedFanOuts.NONE;
+    @Nullable Batch sending;
+    boolean fetching;
+    int source;
+    long cursor;
+    long fetchedAtNanos;
+
+    Link(int partition) {
+      this.partition = partition;
+      holders = partitions.holders(partition);
+      source = network.self().hashCode();
+    }
+
+    void send() {
+      Batch batch = sending != null || holders.isEmpty() ? null : outbox.next();
+      if (batch == null) {
+        return;
+      }
+      sending = batch;
+      Encoder request = Request.APPEND.start();
+      batch.write(request);
+      byte[] bytes = request.toBytes();
+      CompletableFuture.allOf(
+              holders.stream()
+                  .map(
+                      holder -> call(holder, bytes).thenRunAsync(() -> acknowledged(batch), thread))
+                  .toArray(CompletableFuture[]::new))
+          .whenCompleteAsync((_, _) -> finished(batch), thread);
+    }
+
+    void acknowledged(Batch batch) {
+      if (sending == batch) {
+        outbox.acknowledge(batch);
+        sending = null;
+        if (outbox.hasBacklog()) {
+          send();
+        }
+      }
+    }
+
+    void finished(Batch batch) {
+      if (sending == batch) {
+        sending = null;
+      }
+    }
+
+    void fetch(long nowNanos) {
+      if (fetching
+          || holders.isEmpty()
+          || (cursor != 0 && nowNanos - fetchedAtNanos < FETCH_NANOS)) {
+        return;
+      }
+      fetching = true;
+      fetchedAtNanos = nowNanos;
+      byte[] request = Request.FETCH.start().number(partition).fixed(cursor).toBytes();
+      call(holders.get(Math.floorMod(source, holders.size())), request)
+          .thenAcceptAsync(reply -> hear(Publication.read(new Decoder(reply))), thread)
+          .whenCompleteAsync(
+              (_, failure) -> {
+                fetching = false;
+                source += failure == null ? 0 : 1;
+              },
+              thread);
+    }
+
+    void hear(Publication publication) {
+      cursor = publication.cursor();
+      heard = publication.fanOuts();
+      fanOuts = links.stream().map(link -> link.heard).reduce(SharedFanOuts::plus).orElseThrow();
+      publication.decisions().forEach(listener);
+    }
+
+    CompletableFuture<byte[]> call(String planner, byte[] request) {
+      return network.call(planner, Service.PLANNER, request, TIMEOUT_MILLIS);
+    }
+  }
+}

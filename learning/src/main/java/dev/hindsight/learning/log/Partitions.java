@@ -1,0 +1,27 @@
+package dev.hindsight.learning.log;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Which planners hold which shapes. Partition p is on planner p and the next two. */
+record Partitions(List<String> planners) {
+  private static final int COPIES = 3;
+
+  Partitions {
+    planners = planners.stream().sorted().toList();
+  }
+
+  int count() {
+    return planners.size() <= COPIES ? 1 : planners.size();
+  }
+
+  int of(String shape) {
+    return Math.floorMod(shape.hashCode(), count());
+  }
+
+  List<String> holders(int partition) {
+    return IntStream.range(0, Math.min(COPIES, planners.size()))
+        .mapToObj(copy -> planners.get((partition + copy) % planners.size()))
+        .toList();
+  }
+}
