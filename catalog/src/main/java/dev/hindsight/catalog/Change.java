@@ -1,0 +1,50 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+
+/** What leads from one version of the catalog to the next. */
+public sealed interface Change permits CommitRecord, LayoutChange, Change.Setting {
+  /** Sets a cluster-wide setting. The empty string removes it. */
+  record Setting(String key, String value) implements Change {}
+
+  /** The tags are stored: never reuse one. */
+  static void encode(Encoder out, Change change) {
+    switch (change) {
+      case CommitRecord record -> record.encode(out.number(0));
+      case Setting(String key, String value) -> out.number(1).string(key).string(value);
+      case LayoutChange.AddStore(String name, List<List<String>> voters) ->
+          out.number(2).string(name).list(voters, (_, nodes) -> out.list(nodes, Encoder::string));
+      case LayoutChange.AddVoter(int shard, String node) ->
+          out.number(3).signed(shard).string(node);
+      case LayoutChange.AddFollower(int shard, String node) ->
+          out.number(4).signed(shard).string(node);
+      case LayoutChange.DropNode(int shard, String node) ->
+          out.number(5).signed(shard).string(node);
+      case LayoutChange.AddMirror(String store, String host) ->
+          out.number(6).string(store).string(host);
+      case LayoutChange.DropMirror(String store, String host) ->
+          out.number(7).string(store).string(host);
+      case LayoutChange.SplitShard(int shard) -> out.number(8).signed(shard);
+      case LayoutChange.SetAddress(String node, String address) ->
+          out.number(9).string(node).string(address);
+    }
+  }
+
+  static Change decode(Decoder in) {
+    return switch (in.natural()) {
+      case 0 -> CommitRecord.decode(in);
+      case 1 -> new Setting(in.string(), in.string());
+      case 2 -> new LayoutChange.AddStore(in.string(), in.list(_ -> in.list(Decoder::string)));
+      case 3 -> new LayoutChange.AddVoter((int) in.signed(), in.string());
+      case 4 -> new LayoutChange.AddFollower((int) in.signed(), in.string());
+      case 5 -> new LayoutChange.DropNode((int) in.signed(), in.string());
+      case 6 -> new LayoutChange.AddMirror(in.string(), in.string());
+      case 7 -> new LayoutChange.DropMirror(in.string(), in.string());
+      case 8 -> new LayoutChange.SplitShard((int) in.signed());
+      case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
+      default -> throw Decoder.malformed("unknown kind of change");
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What everyone needs to know of one write. The data itself goes only to replicas.
+ *
+ * @param shards the shards that hold a batch of it, ascending; may be empty
+ * @param graphs the graphs that it inserts into or assigns, with their homes
+ * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
+ *     always need an {@link Effect}
+ */
+public record CommitRecord(
+    WriteId id, int[] shards, List<GraphHome> graphs, List<Effect> effects, long wholeStores)
+    implements Change {
+  public record GraphHome(Term graph, int store) {}
+
+  /** One quad, by the {@code Term.hash} of its subject and object. */
+  public record Key(long subject, long object, boolean insert) {}
+
+  /**
+   * What the write does to one predicate in one store.
+   *
+   * @param subjects the namespaces that it inserts; empty if it only deletes
+   * @param tripleChange an estimate, apart from {@code loaded}
+   * @param loaded the counts of what a bulk load adds
+   * @param keys every quad that it inserts or deletes, or null if it may touch any
+   */
+  public record Effect(
+      int store,
+      Term predicate,
+      Namespaces subjects,
+      Namespaces objects,
+      long tripleChange,
+      @Nullable Counts loaded,
+      @Nullable List<Key> keys) {
+    /** Whether it may insert, and not only delete. */
+    public boolean inserts() {
+      return !subjects.isEmpty();
+    }
+
+    private void encode(Encoder out) {
+      subjects.encode(out.number(store).term(predicate));
+      objects.encode(out);
+      out.signed(tripleChange).bool(loaded != null);
+      if (loaded != null) {
+        loaded.encode(out);
+      }
+      out.bool(keys != null);
+      if (keys != null) {
+        out.list(keys, (_, key) -> out.fixed(key.subject).fixed(key.object).bool(key.insert));
+      }
+    }
+
+    private static Effect decode(Decoder in) {
+      return new Effect(
+          in.below(Store.MAX_STORES),
+          in.term(),
+          Namespaces.decode(in),
+          Namespaces.decode(in),
+          in.signed(),
+          in.bool() ? Counts.decode(in) : null,
+          in.bool() ? in.list(_ -> new Key(in.fixed(), in.fixed(), in.bool())) : null);
+    }
+  }
+
+  public static CommitRecordBuilder builder() {
+    return new CommitRecordBuilder();
+  }
+
+  public void encode(Encoder out) {
+    id.encode(out);
+    out.ints(shards).list(graphs, (_, home) -> out.term(home.graph).number(home.store));
+    out.list(effects, (_, effect) -> effect.encode(out)).number(wholeStores);
+  }
+
+  public static CommitRecord decode(Decoder in) {
+    return new CommitRecord(
+        WriteId.decode(in),
+        in.ints(),
+        in.list(_ -> new GraphHome(in.term(), in.below(Store.MAX_STORES))),
+        in.list(Effect::decode),
+        in.number());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.catalog.CommitRecord.Effect;
+import dev.hindsight.catalog.CommitRecord.GraphHome;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a {@link CommitRecord} while a write is split. For one thread at a time. */
+public final class CommitRecordBuilder {
+  /** Past this many quads, the predicates that get more are listed as touched in whole. */
+  public static final int MAX_KEYS = 1024;
+
+  private record Place(int store, Term predicate) {}
+
+  private static final class Draft {
+    Namespaces subjects = Namespaces.NONE;
+    Namespaces objects = Namespaces.NONE;
+    long tripleChange;
+    @Nullable Counts loaded;
+    @Nullable List<CommitRecord.Key> keys = new ArrayList<>();
+  }
+
+  private final BitSet shards = new BitSet();
+  private final Set<GraphHome> graphs = new LinkedHashSet<>();
+  private final Map<Place, Draft> drafts = new LinkedHashMap<>();
+  private long wholeStores;
+  private long quadCount;
+
+  CommitRecordBuilder() {}
+
+  /** Notes the quad, its graph's home and its shard. */
+  public CommitRecordBuilder insert(Shard shard, Quad quad) {
+    Draft draft = note(shard, quad.subject(), quad.predicate(), quad.object(), true);
+    draft.subjects = draft.subjects.union(Namespaces.of(quad.subject().namespace()));
+    draft.objects = draft.objects.union(Namespaces.of(quad.object().namespace()));
+    return graph(quad.graph(), shard.store());
+  }
+
+  /** Notes the deletion of a triple from one or all of the shard's graphs, and the shard. */
+  public CommitRecordBuilder delete(Shard shard, Term subject, Term predicate, Term object) {
+    note(shard, subject, predicate, object, false);
+    return this;
+  }
+
+  /** Notes one predicate of a bulk load. Its shards and graphs must be noted too. */
+  public CommitRecordBuilder load(
+      int store, Term predicate, Namespaces subjects, Namespaces objects, Counts counts) {
+    Draft draft = draft(store, predicate);
+    draft.subjects = draft.subjects.union(subjects);
+    draft.objects = draft.objects.union(objects);
+    draft.loaded = draft.loaded == null ? counts : draft.loaded.plus(counts);
+    draft.keys = null;
+    return this;
+  }
+
+  /** Notes that any triple of the predicate may be deleted, and about how many are. */
+  public CommitRecordBuilder deleteMany(int store, Term predicate, long triples) {
+    Draft draft = draft(store, predicate);
+    draft.tripleChange -= triples;
+    draft.keys = null;
+    return this;
+  }
+
+  /** Notes that anything in the store may be deleted, as when a graph is cleared. */
+  public CommitRecordBuilder deleteAny(int store) {
+    wholeStores |= 1L << store;
+    return this;
+  }
+
+  public CommitRecordBuilder shard(int shard) {
+    shards.set(shard);
+    return this;
+  }
+
+  public CommitRecordBuilder graph(Term graph, int homeStore) {
+    graphs.add(new GraphHome(graph, homeStore));
+    return this;
+  }
+
+  public CommitRecord build(WriteId id) {
+    List<Effect> effects = new ArrayList<>(drafts.size());
+    drafts.forEach(
+        (place, draft) ->
+            effects.add(
+                new Effect(
+                    place.store,
+                    place.predicate,
+                    draft.subjects,
+                    draft.objects,
+                    draft.tripleChange,
+                    draft.loaded,
+                    draft.keys == null ? null : List.copyOf(draft.keys))));
+    return new CommitRecord(
+        id, shards.stream().toArray(), List.copyOf(graphs), List.copyOf(effects), wholeStores);
+  }
+
+  private Draft note(Shard shard, Term subject, Term predicate, Term object, boolean insert) {
+    shards.set(shard.id());
+    Draft draft = draft(shard.store(), predicate);
+    draft.tripleChange += insert ? 1 : -1;
+    if (++quadCount > MAX_KEYS) {
+      draft.keys = null;
+    } else if (draft.keys != null) {
+      draft.keys.add(new CommitRecord.Key(subject.hash(), object.hash(), insert));
+    }
+    return draft;
+  }
+
+  private Draft draft(int store, Term predicate) {
+    return drafts.computeIfAbsent(new Place(store, predicate), _ -> new Draft());
+  }
+}

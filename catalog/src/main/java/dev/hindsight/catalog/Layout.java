@@ -1,0 +1,128 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores, shards and their nodes. Ids are indexes and are never reused. Build a first layout from
+ * {@link #EMPTY} and {@link #with}.
+ */
+public final class Layout {
+  public static final Layout EMPTY = new Layout(0, List.of(), List.of(), Map.of());
+
+  private final long epoch;
+  private final List<Store> stores;
+  private final List<Shard> shards;
+  private final Map<String, String> addresses;
+  private final List<List<Shard>> shardsByStore;
+
+  Layout(long epoch, List<Store> stores, List<Shard> shards, Map<String, String> addresses) {
+    this.epoch = epoch;
+    this.stores = List.copyOf(stores);
+    this.shards = List.copyOf(shards);
+    this.addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
+    shardsByStore =
+        stores.stream()
+            .map(
+                store ->
+                    shards.stream()
+                        .filter(shard -> shard.store() == store.id() && !shard.retired())
+                        .sorted(Comparator.comparingLong(Shard::fromKey))
+                        .toList())
+            .toList();
+  }
+
+  /** Rises with every change. */
+  public long epoch() {
+    return epoch;
+  }
+
+  /** By id. The first is the default store. */
+  public List<Store> stores() {
+    return stores;
+  }
+
+  public Store store(int id) {
+    return stores.get(id);
+  }
+
+  public @Nullable Store store(String name) {
+    return stores.stream().filter(store -> store.name().equals(name)).findAny().orElse(null);
+  }
+
+  /** The mask of all stores. */
+  public long allStores() {
+    return stores.isEmpty() ? 0 : -1L >>> (Long.SIZE - stores.size());
+  }
+
+  /** By id, retired ones too. */
+  public List<Shard> shards() {
+    return shards;
+  }
+
+  public Shard shard(int id) {
+    return shards.get(id);
+  }
+
+  /** A store's live shards in key order. Their ranges cover every key once. */
+  public List<Shard> shardsOf(int store) {
+    return shardsByStore.get(store);
+  }
+
+  /** The shard of a store that owns the subject with this {@code Term.hash}. */
+  public Shard shardFor(int store, long subjectHash) {
+    List<Shard> live = shardsByStore.get(store);
+    long key = Shard.keyOf(subjectHash);
+    // Shards start out equally wide, so the guess is right until one is split.
+    int at = (int) ((key * live.size()) >>> 32);
+    while (key < live.get(at).fromKey()) {
+      at--;
+    }
+    while (key >= live.get(at).toKey()) {
+      at++;
+    }
+    return live.get(at);
+  }
+
+  /** The shards, retired ones too, of which a node is a voter or a follower. */
+  public List<Shard> shardsOn(String node) {
+    return shards.stream().filter(shard -> shard.nodes().contains(node)).toList();
+  }
+
+  /** "host:port" of the nodes that were added after the cluster's configuration was written. */
+  public Map<String, String> addresses() {
+    return addresses;
+  }
+
+  /** The layout after a change made before any data exists. An impossible change is thrown. */
+  public Layout with(LayoutChange change) {
+    return new LayoutEditor(this, 0).apply(change);
+  }
+
+  public void encode(Encoder out) {
+    out.number(epoch).list(stores, (_, store) -> out.string(store.name()));
+    out.list(shards, (_, shard) -> shard.encode(out));
+    out.list(
+        addresses.entrySet(), (_, entry) -> out.string(entry.getKey()).string(entry.getValue()));
+  }
+
+  public static Layout decode(Decoder in) {
+    long epoch = in.number();
+    List<String> names = in.list(Decoder::string);
+    List<Store> stores =
+        IntStream.range(0, names.size()).mapToObj(id -> new Store(id, names.get(id))).toList();
+    List<Shard> shards = in.list(Shard::decode);
+    Map<String, String> addresses = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      addresses.put(in.string(), in.string());
+    }
+    return new Layout(epoch, stores, shards, addresses);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.hindsight.catalog;
+
+import java.util.List;
+
+/** One step from a layout to the next. */
+public sealed interface LayoutChange extends Change {
+  /** A new store with one equally wide shard for each list of voters. */
+  record AddStore(String name, List<List<String>> votersByShard) implements LayoutChange {}
+
+  /** Makes a node, usually a follower that has caught up, a voter. */
+  record AddVoter(int shard, String node) implements LayoutChange {}
+
+  record AddFollower(int shard, String node) implements LayoutChange {}
+
+  /** Takes a voter or a follower off a shard. */
+  record DropNode(int shard, String node) implements LayoutChange {}
+
+  /** Has the voters of {@code host}'s shards follow the shards of {@code store}. */
+  record AddMirror(String store, String host) implements LayoutChange {}
+
+  record DropMirror(String store, String host) implements LayoutChange {}
+
+  /** Retires a shard in favour of two new ones on the same nodes, each with half its range. */
+  record SplitShard(int shard) implements LayoutChange {}
+
+  /** Says where a node listens, as "host:port". The empty string forgets it. */
+  record SetAddress(String node, String address) implements LayoutChange {}
+}

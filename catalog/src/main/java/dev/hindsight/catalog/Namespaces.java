@@ -1,0 +1,70 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** A superset of some terms' {@code Term.namespace} values. Past a cap it becomes {@link #ANY}. */
+public final class Namespaces {
+  public static final int CAP = 32;
+  public static final Namespaces NONE = new Namespaces(new int[0]);
+  public static final Namespaces ANY = new Namespaces(new int[0]);
+
+  private final int[] sorted;
+
+  private Namespaces(int[] sorted) {
+    this.sorted = sorted;
+  }
+
+  public static Namespaces of(int... namespaces) {
+    int[] sorted =
+        namespaces.length <= 1
+            ? namespaces.clone()
+            : IntStream.of(namespaces).distinct().sorted().toArray();
+    return sorted.length > CAP ? ANY : new Namespaces(sorted);
+  }
+
+  public boolean contains(int namespace) {
+    return this == ANY || Arrays.binarySearch(sorted, namespace) >= 0;
+  }
+
+  public boolean isEmpty() {
+    return this != ANY && sorted.length == 0;
+  }
+
+  /** Whether a term could be in both. */
+  public boolean intersects(Namespaces other) {
+    for (int namespace : sorted) {
+      if (other.contains(namespace)) {
+        return true;
+      }
+    }
+    return this == ANY && !other.isEmpty();
+  }
+
+  /** Returns this very object if the other adds nothing. */
+  public Namespaces union(Namespaces other) {
+    if (other == ANY) {
+      return ANY;
+    }
+    for (int namespace : other.sorted) {
+      if (!contains(namespace)) {
+        return sorted.length == 0
+            ? other
+            : of(IntStream.concat(IntStream.of(sorted), IntStream.of(other.sorted)).toArray());
+      }
+    }
+    return this;
+  }
+
+  public void encode(Encoder out) {
+    out.bool(this == ANY).ints(sorted);
+  }
+
+  public static Namespaces decode(Decoder in) {
+    boolean any = in.bool();
+    int[] namespaces = in.ints();
+    return any ? ANY : of(namespaces);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/** The counts of every store and predicate, and the epoch that says when they moved by much. */
+final class Statistics {
+  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty());
+
+  /** Without it, the first few triples of each new predicate would each start an epoch. */
+  private static final long LEAST_DRIFT_TRIPLES = 64;
+
+  private static final Tally NOTHING = new Tally(Counts.NONE, 0);
+
+  private record Key(int store, Term predicate) {}
+
+  private record Tally(Counts atEpoch, long triples) {
+    Tally(Counts counts) {
+      this(counts, counts.triples());
+    }
+
+    Counts now() {
+      return atEpoch.scaledTo(triples);
+    }
+  }
+
+  private final long epoch;
+  private final PMap<Key, Tally> tallies;
+
+  private Statistics(long epoch, PMap<Key, Tally> tallies) {
+    this.epoch = epoch;
+    this.tallies = tallies;
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  Counts counts(int store, Term predicate) {
+    return tallies.getOrDefault(new Key(store, predicate), NOTHING).now();
+  }
+
+  Statistics after(CommitRecord.Effect effect) {
+    Key key = new Key(effect.store(), effect.predicate());
+    Tally old = tallies.getOrDefault(key, NOTHING);
+    Tally moved = new Tally(old.atEpoch, Math.max(0, old.triples + effect.tripleChange()));
+    Counts loaded = effect.loaded();
+    if (loaded != null) {
+      return new Statistics(epoch + 1, tallies.plus(key, new Tally(moved.now().plus(loaded))));
+    }
+    long base = old.atEpoch.triples();
+    if (Math.abs(moved.triples - base) > Math.max(LEAST_DRIFT_TRIPLES, base / 4)) {
+      return new Statistics(epoch + 1, tallies.plus(key, new Tally(moved.now())));
+    }
+    return moved.triples == old.triples ? this : new Statistics(epoch, tallies.plus(key, moved));
+  }
+
+  void encode(Encoder out) {
+    out.number(epoch).number(tallies.size());
+    Map<Key, Tally> sorted =
+        new TreeMap<>(Comparator.comparingInt(Key::store).thenComparing(Key::predicate));
+    sorted.putAll(tallies);
+    sorted.forEach(
+        (key, tally) -> {
+          tally.atEpoch.encode(out.number(key.store).term(key.predicate));
+          out.number(tally.triples);
+        });
+  }
+
+  static Statistics decode(Decoder in) {
+    long epoch = in.number();
+    PMap<Key, Tally> tallies = HashTreePMap.empty();
+    for (int left = in.count(); left > 0; left--) {
+      tallies =
+          tallies.plus(
+              new Key(in.below(Store.MAX_STORES), in.term()),
+              new Tally(Counts.decode(in), in.number()));
+    }
+    return new Statistics(epoch, tallies);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/**
+ * A superset of what each store holds, and so a proof of what it does not. A catalog keeps the same
+ * object until the summary widens, so what is derived from it can be cached by identity.
+ */
+public final class Summary {
+  static final Summary EMPTY = new Summary(HashTreePMap.empty());
+
+  private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
+
+  /** The arrays have one element for each store in the mask, in order. */
+  private record Entry(long stores, Namespaces[] subjects, Namespaces[] objects) {
+    int rank(int store) {
+      return Long.bitCount(stores & ((1L << store) - 1));
+    }
+
+    boolean has(int store) {
+      return (stores >>> store & 1) != 0;
+    }
+
+    Namespaces get(Namespaces[] side, int store) {
+      return has(store) ? side[rank(store)] : Namespaces.NONE;
+    }
+
+    Namespaces[] put(Namespaces[] side, int store, Namespaces value) {
+      List<Namespaces> copy = new ArrayList<>(Arrays.asList(side));
+      if (has(store)) {
+        copy.set(rank(store), value);
+      } else {
+        copy.add(rank(store), value);
+      }
+      return copy.toArray(Namespaces[]::new);
+    }
+
+    long storesWith(Namespaces[] side, int namespace) {
+      long found = 0;
+      int rank = 0;
+      for (long rest = stores; rest != 0; rest &= rest - 1) {
+        if (side[rank++].contains(namespace)) {
+          found |= Long.lowestOneBit(rest);
+        }
+      }
+      return found;
+    }
+  }
+
+  private final PMap<Term, Entry> entries;
+
+  private Summary(PMap<Term, Entry> entries) {
+    this.entries = entries;
+  }
+
+  /** Every predicate that any store may hold. */
+  public Set<Term> predicates() {
+    return entries.keySet();
+  }
+
+  /** The mask of the stores that may hold the predicate. */
+  public long stores(Term predicate) {
+    return entry(predicate).stores;
+  }
+
+  /** The mask of the stores that may hold the predicate with a subject in the namespace. */
+  public long storesWithSubject(Term predicate, int namespace) {
+    Entry entry = entry(predicate);
+    return entry.storesWith(entry.subjects, namespace);
+  }
+
+  public long storesWithObject(Term predicate, int namespace) {
+    Entry entry = entry(predicate);
+    return entry.storesWith(entry.objects, namespace);
+  }
+
+  public Namespaces subjects(int store, Term predicate) {
+    Entry entry = entry(predicate);
+    return entry.get(entry.subjects, store);
+  }
+
+  public Namespaces objects(int store, Term predicate) {
+    Entry entry = entry(predicate);
+    return entry.get(entry.objects, store);
+  }
+
+  Summary widened(int store, Term predicate, Namespaces subjects, Namespaces objects) {
+    Entry old = entry(predicate);
+    Namespaces oldSubjects = old.get(old.subjects, store);
+    Namespaces oldObjects = old.get(old.objects, store);
+    Namespaces allSubjects = oldSubjects.union(subjects);
+    Namespaces allObjects = oldObjects.union(objects);
+    if (allSubjects == oldSubjects && allObjects == oldObjects) {
+      return this;
+    }
+    return new Summary(
+        entries.plus(
+            predicate,
+            new Entry(
+                old.stores | 1L << store,
+                old.put(old.subjects, store, allSubjects),
+                old.put(old.objects, store, allObjects))));
+  }
+
+  private Entry entry(Term predicate) {
+    Entry entry = entries.get(predicate);
+    return entry == null ? ABSENT : entry;
+  }
+
+  void encode(Encoder out) {
+    out.number(entries.size());
+    new TreeMap<>(entries)
+        .forEach(
+            (predicate, entry) -> {
+              out.term(predicate).number(entry.stores);
+              for (int rank = 0; rank < entry.subjects.length; rank++) {
+                entry.subjects[rank].encode(out);
+                entry.objects[rank].encode(out);
+              }
+            });
+  }
+
+  static Summary decode(Decoder in) {
+    Summary summary = EMPTY;
+    for (int left = in.count(); left > 0; left--) {
+      Term predicate = in.term();
+      for (long rest = in.number(); rest != 0; rest &= rest - 1) {
+        summary =
+            summary.widened(
+                Long.numberOfTrailingZeros(rest),
+                predicate,
+                Namespaces.decode(in),
+                Namespaces.decode(in));
+      }
+    }
+    return summary;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+
+/**
+ * Hears every change in order, before any snapshot shows its version. Calls come one at a time,
+ * from any thread, and hold up every query: they must be quick.
+ */
+public interface CommitListener {
+  /** {@code after} is the catalog that the change led to. */
+  void changed(Change change, Catalog after);
+
+  /**
+   * The catalog has jumped over changes that will never be heard. The first call is always this.
+   */
+  void jumped(Catalog to);
+}

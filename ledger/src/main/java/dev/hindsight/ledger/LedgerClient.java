@@ -1,0 +1,72 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger as other roles see it. One client serves a whole process and all its threads. A future
+ * asked for on an event loop completes on that loop.
+ */
+public interface LedgerClient extends AutoCloseable {
+  /**
+   * A catalog that includes every write acknowledged, and every snapshot returned, before this
+   * call. Fails as {@code LEDGER_UNREACHABLE} after a few seconds without a majority.
+   */
+  CompletableFuture<Catalog> snapshot();
+
+  /** The newest catalog that a snapshot has brought, however old, or null before the first. */
+  @Nullable Catalog latest();
+
+  /**
+   * Runs a command, sending it again as needed for some seconds. Then it fails as {@code
+   * LEDGER_UNREACHABLE} or {@code OVERLOADED} if it certainly had no effect, and otherwise as
+   * {@code WRITE_OUTCOME_UNKNOWN}.
+   */
+  CompletableFuture<Outcome> submit(Command command);
+
+  /**
+   * A shard's commits after a version. If there are none and the layout's epoch is at most {@code
+   * knownEpoch}, it waits up to {@code waitMillis} for either to change.
+   */
+  CompletableFuture<ShardCommits> commits(
+      int shard, long afterVersion, long knownEpoch, long waitMillis);
+
+  /**
+   * The layout alone, for nodes that need no catalog. It waits up to {@code waitMillis} for an
+   * epoch above {@code knownEpoch}; pass -1 to get one at once. It may be a moment old.
+   */
+  CompletableFuture<Layout> layout(long knownEpoch, long waitMillis);
+
+  /** Changes are heard as snapshots bring them, so an idle process hears nothing. */
+  void listen(CommitListener listener);
+
+  /** Changes the layout or a setting, and gives the new version. A refusal is a failure. */
+  default CompletableFuture<Long> amend(Change change) {
+    return snapshot()
+        .thenCompose(
+            catalog ->
+                submit(
+                    new Command.Amend(
+                        new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0),
+                        change)))
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Refused(Outcome.Reason reason, String message)) {
+                throw new HindsightException(
+                    reason == Outcome.Reason.INVALID ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY,
+                    message);
+              }
+              return ((Outcome.Committed) outcome).version();
+            });
+  }
+
+  @Override
+  void close();
+}
