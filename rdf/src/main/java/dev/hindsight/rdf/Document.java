@@ -1,0 +1,23 @@
+package dev.hindsight.rdf;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a file before it is read.
+ *
+ * @param name what error messages call it
+ * @param base resolves relative IRIs; without one they are errors
+ * @param rejects hears of each bad line, which is then skipped; without it a bad line is an error.
+ *     Only N-Triples and N-Quads can skip. It is called from several threads, one at a time.
+ */
+public record Document(
+    String name, Syntax syntax, @Nullable String base, @Nullable Consumer<String> rejects) {
+
+  HindsightException failure(ErrorCode code, long line, long column, String problem) {
+    String place = (line > 0 ? ", line " + line : "") + (column > 0 ? ", column " + column : "");
+    return new HindsightException(code, name + place + ": " + problem);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.hindsight.rdf;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads N-Triples or N-Quads on several threads. They take turns to cut a block of whole lines from
+ * the stream, and parse their blocks side by side. Of several errors, the earliest is reported.
+ */
+final class LineReader {
+  private static final int BLOCK_BYTES = 1 << 20;
+
+  /** Room for the largest term, even if it is written wholly in two-character escapes. */
+  private static final int MAX_LINE_BYTES = 4 * TermRules.MAX_TERM_BYTES;
+
+  private static final class Block {
+    byte[] bytes = new byte[BLOCK_BYTES];
+    int length;
+    long firstLine;
+  }
+
+  private final InputStream input;
+  private final Document document;
+  private final String blankPrefix = BlankLabels.freshPrefix();
+  private final ReentrantLock turn = new ReentrantLock();
+  private byte[] unfinishedLine = {};
+  private long nextLine = 1;
+  private volatile boolean ended;
+  private @Nullable RuntimeException failure;
+  private long failedLine = Long.MAX_VALUE;
+
+  LineReader(InputStream input, Document document) {
+    this.input = input;
+    this.document = document;
+  }
+
+  /** Returns once no sink is in use any more. A short document is read by the caller alone. */
+  void read(List<? extends QuadSink> sinks, Executor threads) {
+    Block first = new Block();
+    if (cut(first)) {
+      List<CompletableFuture<Void>> others = new ArrayList<>();
+      for (QuadSink sink : sinks.subList(1, ended ? 1 : sinks.size())) {
+        others.add(CompletableFuture.runAsync(() -> work(new Block(), sink), threads));
+      }
+      work(first, sinks.getFirst());
+      CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new)).join();
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void work(Block block, QuadSink sink) {
+    LineParser parser = new LineParser(document.syntax() == Syntax.N_QUADS, blankPrefix, sink);
+    try {
+      do {
+        parse(block, parser);
+      } while (cut(block));
+    } catch (RuntimeException | Error problem) {
+      fail(block.firstLine, HindsightException.of(problem));
+    }
+  }
+
+  private void parse(Block block, LineParser parser) {
+    byte[] bytes = block.bytes;
+    int badByte = new Utf8Check().firstBad(bytes, 0, block.length);
+    long line = block.firstLine;
+    for (int at = 0; at < block.length; line++) {
+      int end;
+      if (badByte >= 0 && badByte <= endOfLine(bytes, at)) {
+        reject(line, badByte - at + 1, Utf8Check.PROBLEM);
+        end = endOfLine(bytes, at);
+        badByte = new Utf8Check().firstBad(bytes, end, block.length);
+      } else {
+        try {
+          end = parser.parse(bytes, at);
+        } catch (LineParser.BadLine bad) {
+          reject(line, bad.offset - at + 1, String.valueOf(bad.getMessage()));
+          end = endOfLine(bytes, bad.offset);
+        }
+      }
+      at = end + (bytes[end] == '\r' && end + 1 < block.length && bytes[end + 1] == '\n' ? 2 : 1);
+    }
+  }
+
+  private static int endOfLine(byte[] bytes, int from) {
+    int at = from;
+    while (!LineParser.endsLine(bytes[at])) {
+      at++;
+    }
+    return at;
+  }
+
+  private void reject(long line, int column, String problem) {
+    HindsightException bad = document.failure(ErrorCode.BAD_DATA, line, column, problem);
+    Consumer<String> rejects = document.rejects();
+    if (rejects == null) {
+      throw bad;
+    }
+    synchronized (this) {
+      rejects.accept(bad.getMessage());
+    }
+  }
+
+  private synchronized void fail(long line, RuntimeException problem) {
+    ended = true;
+    if (line < failedLine) {
+      failedLine = line;
+      failure = problem;
+    }
+  }
+
+  private boolean cut(Block block) {
+    turn.lock();
+    try {
+      if (ended) {
+        return false;
+      }
+      fill(block);
+      block.firstLine = nextLine;
+      nextLine += countLines(block.bytes, block.length);
+      return true;
+    } catch (IOException unreadable) {
+      fail(nextLine, RdfReader.unreadable(document, unreadable));
+      return false;
+    } catch (RuntimeException problem) {
+      fail(nextLine, problem);
+      return false;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void fill(Block block) throws IOException {
+    int length = unfinishedLine.length;
+    if (block.bytes.length < 2 * length) {
+      block.bytes = new byte[2 * length];
+    }
+    System.arraycopy(unfinishedLine, 0, block.bytes, 0, length);
+    while (true) {
+      byte[] bytes = block.bytes;
+      length += input.readNBytes(bytes, length, bytes.length - length);
+      if (length < bytes.length) {
+        bytes[length] = '\n';
+        block.length = length + 1;
+        ended = true;
+        return;
+      }
+      // A carriage return in the last place may be half of a pair.
+      int end = bytes[length - 1] == '\r' ? length - 1 : length;
+      while (end > 0 && !LineParser.endsLine(bytes[end - 1])) {
+        end--;
+      }
+      if (end > 0) {
+        unfinishedLine = Arrays.copyOfRange(bytes, end, length);
+        block.length = end;
+        return;
+      }
+      if (length >= MAX_LINE_BYTES) {
+        throw document.failure(ErrorCode.REQUEST_TOO_LARGE, nextLine, 0, TermRules.TOO_LARGE);
+      }
+      block.bytes = Arrays.copyOf(bytes, 2 * length);
+    }
+  }
+
+  private static int countLines(byte[] bytes, int length) {
+    int lines = 0;
+    for (int at = 0; at < length; at++) {
+      byte unit = bytes[at];
+      if (unit <= '\r'
+          && (unit == '\n' || (unit == '\r' && (at + 1 == length || bytes[at + 1] != '\n')))) {
+        lines++;
+      }
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.hindsight.rdf;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The RDF syntaxes that can be loaded, with the names that they go by. */
+public enum Syntax {
+  N_TRIPLES("application/n-triples", "nt", "ntriples", "n-triples"),
+  N_QUADS("application/n-quads", "nq", "nquads", "n-quads", "text/x-nquads"),
+  TURTLE("text/turtle", "ttl", "turtle", "n3", "application/x-turtle", "text/n3"),
+  TRIG("application/trig", "trig", "application/x-trig"),
+  RDF_XML("application/rdf+xml", "rdf", "rdfxml", "owl", "rdfs", "xml", "application/xml"),
+  JSON_LD("application/ld+json", "jsonld", "json-ld", "json", "application/json");
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> names;
+
+  Syntax(String... names) {
+    this.names = List.of(names);
+  }
+
+  public String mediaType() {
+    return names.getFirst();
+  }
+
+  /** The syntax with this short name or media type, in any case. */
+  public static @Nullable Syntax named(String name) {
+    String wanted = name.toLowerCase(Locale.ROOT);
+    return Stream.of(values()).filter(each -> each.names.contains(wanted)).findAny().orElse(null);
+  }
+
+  /** The syntax that a name such as {@code DRUGS.NT.GZ} stands for. */
+  public static @Nullable Syntax ofFile(String name) {
+    String plain = name.replaceFirst("(?i)\\.(gz|gzip|bz2|bzip2)$", "");
+    return named(plain.substring(plain.lastIndexOf('.') + 1));
+  }
+}

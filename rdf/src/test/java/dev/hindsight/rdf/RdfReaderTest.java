@@ -1,0 +1,271 @@
+package dev.hindsight.rdf;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RdfReaderTest {
+  private static final String TRIPLE = "<urn:a> <urn:p> \"é\" .\n";
+  private static final String XML =
+      """
+      <rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:x="urn:">
+      <rdf:Description rdf:about="urn:a"><x:p>%s</x:p></rdf:Description>
+      </rdf:RDF>
+      """;
+
+  private static List<List<Term>> read(byte[] file, Document document) {
+    List<List<Term>> quads = Collections.synchronizedList(new ArrayList<>());
+    QuadSink sink =
+        (s, p, o, g) ->
+            quads.add(Stream.of(s, p, o, g).filter(Objects::nonNull).map(Slice::toTerm).toList());
+    new RdfReader(
+            task -> Thread.ofPlatform().start(task),
+            address -> {
+              throw new HindsightException(ErrorCode.ADDRESS_NOT_ALLOWED, address.toString());
+            })
+        .read(new ByteArrayInputStream(file), document, List.of(sink, sink, sink));
+    return quads;
+  }
+
+  private static List<List<Term>> read(byte[] file, Syntax syntax) {
+    return read(file, new Document("drugs", syntax, null, null));
+  }
+
+  private static List<List<Term>> read(String text, Syntax syntax) {
+    return read(text.getBytes(UTF_8), syntax);
+  }
+
+  private static String failure(String text, Syntax syntax) {
+    return assertThrows(HindsightException.class, () -> read(text, syntax)).getMessage();
+  }
+
+  private static String oneTriple(Syntax syntax) {
+    return switch (syntax) {
+      case RDF_XML -> XML.formatted("é");
+      case JSON_LD -> "{\"@id\": \"urn:a\",\n\"urn:p\": \"é\"}\n";
+      default -> TRIPLE;
+    };
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void byteOrderMarksAndWindowsLineEndsLoad(Syntax syntax) {
+    assertEquals(
+        List.of(List.of(Term.iri("urn:a"), Term.iri("urn:p"), Term.string("é"))),
+        read("\uFEFF" + oneTriple(syntax).replace("\n", "\r\n"), syntax));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void otherEncodingsAreRefusedNotMisread(Syntax syntax) {
+    byte[] latin = oneTriple(syntax).getBytes(ISO_8859_1);
+    HindsightException failure = assertThrows(HindsightException.class, () -> read(latin, syntax));
+    assertTrue(failure.getMessage().startsWith("drugs, line "), failure.getMessage());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anIriWithASpaceIsRefused(Syntax syntax) {
+    String message = failure("\n" + oneTriple(syntax).replace("urn:a", "urn:folic acid"), syntax);
+    assertTrue(message.startsWith(syntax == Syntax.JSON_LD ? "drugs" : "drugs, line "), message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gz,N_TRIPLES", "bzip2,N_TRIPLES", "gz,TURTLE", "bzip2,TURTLE"})
+  void joinedArchivesLoadWholeAndCutOnesFail(String codec, Syntax syntax) throws IOException {
+    ByteArrayOutputStream joined = new ByteArrayOutputStream();
+    int firstLength = 0;
+    for (String member : List.of(TRIPLE, TRIPLE.replace("urn:a", "urn:b"))) {
+      firstLength = joined.size();
+      try (OutputStream out =
+          new CompressorStreamFactory().createCompressorOutputStream(codec, joined)) {
+        out.write(member.getBytes(UTF_8));
+      }
+    }
+    assertEquals(2, read(joined.toByteArray(), syntax).size());
+    for (int length = firstLength + 1; length < joined.size(); length++) {
+      byte[] cut = Arrays.copyOf(joined.toByteArray(), length);
+      assertThrows(HindsightException.class, () -> read(cut, syntax), "cut at " + length);
+    }
+  }
+
+  @Test
+  void fileNamesGiveTheSyntaxInAnyCase() {
+    assertEquals(Syntax.N_TRIPLES, Syntax.ofFile("DRUGS.NT.GZ"));
+    assertEquals(Syntax.N_TRIPLES, Syntax.ofFile("drugs.ntriples"));
+    assertEquals(Syntax.RDF_XML, Syntax.ofFile("go.v2.owl.bz2"));
+    assertNull(Syntax.ofFile("drugs.csv"));
+  }
+
+  @Test
+  void blankNodesAreOneWithinAFileAndApartBetweenFiles() {
+    String text = "_:x <urn:first> _:x .\n" + TRIPLE.repeat(300_000) + "_:x <urn:last> _:x .";
+    Supplier<Set<Term>> blanks =
+        () ->
+            read(text, Syntax.N_TRIPLES).stream()
+                .map(List::getFirst)
+                .filter(term -> term.kind() == TermKind.BLANK)
+                .collect(Collectors.toSet());
+    assertEquals(300_002, read(text, Syntax.N_TRIPLES).size());
+    assertEquals(1, blanks.get().size());
+    assertNotEquals(blanks.get(), blanks.get());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everySyntaxKeepsBlankNodesOfTwoFilesApart(Syntax syntax) {
+    String text =
+        oneTriple(syntax)
+            .replace("<urn:a>", "_:x")
+            .replace("rdf:about=\"urn:a\"", "rdf:nodeID=\"x\"")
+            .replace("urn:a", "_:x");
+    assertNotEquals(read(text, syntax), read(text, syntax));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void theFirstBadLineIsNamedHoweverBlocksAreShared(String end) {
+    String good = TRIPLE.replace("\n", end).repeat(200_000);
+    String message = failure(good + "oops" + end + good + "oops", Syntax.N_TRIPLES);
+    assertTrue(message.startsWith("drugs, line 200001, column 1:"), message);
+  }
+
+  @Test
+  void skippingListsEveryReject() {
+    List<String> rejects = new ArrayList<>();
+    String text = "<urn:folic acid> <urn:p> \"a\\nb\" .\n" + TRIPLE + "<urn:a> <urn:p> \"a\\n\n";
+    Document document = new Document("drugs", Syntax.N_TRIPLES, null, rejects::add);
+    assertEquals(1, read(text.getBytes(UTF_8), document).size());
+    assertEquals(
+        List.of("drugs, line 1", "drugs, line 3"),
+        rejects.stream().map(reject -> reject.substring(0, 13)).toList());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"N_TRIPLES", "TURTLE"})
+  void literalsKeepTheirSpellingUpToTheLimit(Syntax syntax) {
+    String integer = TermKind.XSD + "integer";
+    assertEquals(
+        Term.typed("2.5", integer),
+        read("<urn:a> <urn:p> \"2.5\"^^<" + integer + "> .", syntax).getFirst().getLast());
+    String large = "x".repeat(5 << 20);
+    assertEquals(large, read(TRIPLE.replace("é", large), syntax).getFirst().getLast().text());
+    assertTrue(failure(TRIPLE.replace("é", large.repeat(8)), syntax).contains("limit of 16 MiB"));
+  }
+
+  @Test
+  void documentsOpenNoFileAndNoAddress(@TempDir Path folder) throws IOException {
+    Path secret = Files.writeString(folder.resolve("secret"), "secret");
+    String entity = "<!DOCTYPE rdf:RDF [<!ENTITY e SYSTEM \"" + secret.toUri() + "\">]>";
+    for (String prolog :
+        List.of(
+            entity,
+            "<!DOCTYPE rdf:RDF SYSTEM \"" + secret.toUri() + "\">",
+            "<!DOCTYPE rdf:RDF [<!ENTITY % e SYSTEM \"" + secret.toUri() + "\"> %e;]>")) {
+      String message = failure(prolog + XML.formatted("&e;"), Syntax.RDF_XML);
+      assertTrue(message.contains("external entities"), message);
+    }
+    String context = "{\"@context\": \"" + secret.toUri() + "\", \"@id\": \"urn:a\"}";
+    assertEquals(
+        ErrorCode.ADDRESS_NOT_ALLOWED,
+        assertThrows(HindsightException.class, () -> read(context, Syntax.JSON_LD)).code());
+  }
+
+  @Test
+  void internalEntitiesWorkAsOftenAsOntologiesUseThem() {
+    String entity = "<!DOCTYPE rdf:RDF [<!ENTITY e \"x\">]>";
+    String many = "&e;</x:p><x:p>".repeat(200_000);
+    assertEquals(200_001, read(entity + XML.formatted(many), Syntax.RDF_XML).size());
+  }
+
+  @Test
+  void entitiesThatMultiplyAreRefused() {
+    StringBuilder entities = new StringBuilder("<!DOCTYPE rdf:RDF [<!ENTITY e0 \"\">");
+    for (int level = 1; level <= 12; level++) {
+      entities.append("<!ENTITY e" + level + " \"" + ("&e" + (level - 1) + ";").repeat(10) + "\">");
+    }
+    assertTrue(failure(entities + "]>" + XML.formatted("&e12;"), Syntax.RDF_XML).contains("drugs"));
+  }
+
+  @Test
+  void theLineParserAgreesWithJenaOnRandomStatements() {
+    Random random = new Random(1);
+    List<String> pieces =
+        List.of(
+            "a",
+            " ",
+            "é",
+            "😀",
+            "\\n",
+            "\\\"",
+            "\\\\",
+            "\\t",
+            "\\u00e9",
+            "\\U0001F600",
+            "#",
+            ">",
+            "\\u0000",
+            "'",
+            "\\'",
+            ".",
+            "\t");
+    List<String> suffixes =
+        List.of("", "@en", "@EN-gb", "@de-1996", "^^<urn:t>", "^^<" + TermKind.XSD + "string>");
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 5000; i++) {
+      text.append("<http://x/\\u00e9").append(i).append(">\t<urn:p>\"");
+      random.ints(random.nextInt(8), 0, pieces.size()).forEach(at -> text.append(pieces.get(at)));
+      text.append('"').append(suffixes.get(random.nextInt(suffixes.size())));
+      text.append(random.nextBoolean() ? " . # note\n\n" : ".\n");
+    }
+    assertEquals(read(text.toString(), Syntax.TURTLE), read(text.toString(), Syntax.N_TRIPLES));
+  }
+
+  @Test
+  void damagedLinesAreReadOrRefusedButNeverCrash() {
+    Random random = new Random(2);
+    byte[] line = "_:b.1 <urn:\\u00e9> \"a\\U0001F600\"@en-GB <urn:g> .".getBytes(UTF_8);
+    for (int i = 0; i < 2000; i++) {
+      byte[] damaged = Arrays.copyOf(line, 1 + random.nextInt(line.length));
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(256);
+      try {
+        assertTrue(read(damaged, Syntax.N_QUADS).size() <= 1);
+      } catch (HindsightException refused) {
+        assertEquals(ErrorCode.BAD_DATA, refused.code(), refused.getMessage());
+      }
+    }
+  }
+}
