@@ -1,0 +1,41 @@
+package dev.hindsight.gateway;
+
+import dev.hindsight.gateway.access.Secrets;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator decides about a gateway.
+ *
+ * @param port 0 for any free one
+ * @param scratch a folder for the files of bulk loads in progress
+ * @param rootTokenHash {@link #hashToken} of the token that may do everything. With null, requests
+ *     need no token, and the gateway listens on loopback only.
+ * @param allowedOrigins other sites whose pages may call, such as {@code https://lab.example}
+ * @param allowedAddresses URL prefixes that SERVICE, LOAD and JSON-LD contexts may open
+ */
+public record GatewaySettings(
+    String host,
+    int port,
+    Path scratch,
+    @Nullable String rootTokenHash,
+    @Nullable Tls tls,
+    List<String> allowedOrigins,
+    List<String> allowedAddresses) {
+  /** PEM files for HTTPS: a certificate chain and its PKCS #8 key. */
+  public record Tls(Path certificate, Path key) {}
+
+  /** Loopback, with no token and nothing allowed. */
+  public static GatewaySettings local(int port, Path scratch) {
+    return new GatewaySettings("127.0.0.1", port, scratch, null, null, List.of(), List.of());
+  }
+
+  public static String newToken() {
+    return Secrets.create();
+  }
+
+  public static String hashToken(String token) {
+    return Secrets.hash(token);
+  }
+}

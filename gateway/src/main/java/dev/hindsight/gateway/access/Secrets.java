@@ -1,0 +1,29 @@
+package dev.hindsight.gateway.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Makes and hashes tokens. They are long and random, so a plain hash protects them. */
+public final class Secrets {
+  private Secrets() {}
+
+  public static String create() {
+    byte[] bits = new byte[24];
+    new SecureRandom().nextBytes(bits);
+    return "hs_" + HexFormat.of().formatHex(bits);
+  }
+
+  /** SHA-256, in hexadecimal. */
+  public static String hash(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+}
