@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import io.netty.buffer.ByteBuf;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,11 @@ record Frame(Kind kind, int service, int id, byte[] body) {
     byte[] body =
         new Encoder().string(failure.code().name()).string(failure.getMessage()).toBytes();
     return new Frame(Kind.FAILURE, 0, id, body);
+  }
+
+  void writeTo(ByteBuf out) {
+    out.writeInt(body.length).writeByte(kind.ordinal()).writeByte(service).writeInt(id);
+    out.writeBytes(body);
   }
 
   HindsightException asFailure() {

@@ -23,12 +23,7 @@ final class Outbox implements Runnable {
       handOver();
       chunk = channel.alloc().ioBuffer(Math.max(size, CHUNK_BYTES));
     }
-    chunk
-        .writeInt(frame.body().length)
-        .writeByte(frame.kind().ordinal())
-        .writeByte(frame.service())
-        .writeInt(frame.id())
-        .writeBytes(frame.body());
+    frame.writeTo(chunk);
     if (!flushDue) {
       flushDue = true;
       ((SingleThreadEventLoop) channel.eventLoop()).executeAfterEventLoopIteration(this);
