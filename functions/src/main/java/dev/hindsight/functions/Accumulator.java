@@ -1,14 +1,24 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
+import java.util.List;
 import java.util.function.Supplier;
 
-/** The state of one aggregate in every group of one run. Groups are numbered densely from 0. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The state of one aggregate in every group of one run. Groups are numbered densely from 0. The ids
+ * of the rows added must keep their meaning until the last result is taken.
+ */
 public interface Accumulator {
   /** Compiles an aggregate. The supplier is shared; each run takes its own accumulator from it. */
   static Supplier<Accumulator> compile(Aggregate aggregate) {
-    throw new UnsupportedOperationException();
+    List<Formula> arguments = aggregate.arguments().stream().map(Formulas::compile).toList();
+    return () -> {
+      Accumulator all =
+          aggregate.kind() == Aggregate.Kind.COUNT
+              ? new CountAccumulator(aggregate.star() ? null : arguments.getFirst())
+              : new FoldAccumulator(arguments.getFirst(), () -> Fold.of(aggregate));
+      return aggregate.distinct() ? new DistinctAccumulator(arguments, all) : all;
+    };
   }
 
   void add(Scope scope, int[][] columns, int row, int group);

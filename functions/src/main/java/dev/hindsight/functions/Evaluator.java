@@ -1,13 +1,13 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Expression;
+import java.util.List;
 
 /**
  * A compiled expression. It is immutable, and threads share it.
  *
  * <p>Columns are indexed by slot. A null column is unbound in every row.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public interface Evaluator {
   /** The id of the value in one row, or {@link Terms#UNBOUND} for an error. */
   int value(Scope scope, int[][] columns, int row);
@@ -17,11 +17,28 @@ public interface Evaluator {
 
   /** Compiles an expression that holds no {@link Expression.Exists}. */
   static Evaluator compile(Expression expression) {
-    throw new UnsupportedOperationException();
+    Formula formula = Formulas.compile(expression);
+    return new Evaluator() {
+      @Override
+      public int value(Scope scope, int[][] columns, int row) {
+        return formula.id(Row.of(scope, columns, row));
+      }
+
+      @Override
+      public boolean test(Scope scope, int[][] columns, int row) {
+        return Boolean.TRUE.equals(formula.truth(Row.of(scope, columns, row)));
+      }
+    };
   }
 
   /** Whether equal rows give equal values throughout one query, on every node. */
   static boolean isDeterministic(Expression expression) {
-    throw new UnsupportedOperationException();
+    if (!(expression instanceof Expression.Call(String function, List<Expression> arguments))) {
+      return true;
+    }
+    return switch (function) {
+      case "rand", "uuid", "struuid", "bnode" -> false;
+      default -> arguments.stream().allMatch(Evaluator::isDeterministic);
+    };
   }
 }

@@ -1,14 +1,50 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** The order of ORDER BY. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class TermOrder {
   private TermOrder() {}
 
-  /** A rank for each of the first ids. Equal values tie, and unbound is lowest. */
+  /** One distinct term, and its run of places in the rows sorted by id. */
+  private record Run(SortKey key, int start, int end) {}
+
+  /**
+   * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and
+   * unbound is lowest. Each distinct term is read and parsed once.
+   */
   public static int[] ranks(Terms terms, int[] ids, int count) {
-    throw new UnsupportedOperationException();
+    long[] rowsById = new long[count];
+    Arrays.setAll(rowsById, row -> (long) ids[row] << Integer.SIZE | row);
+    Arrays.sort(rowsById);
+    List<Run> runs = new ArrayList<>();
+    Slice slice = new Slice();
+    for (int start = 0, end = 0; start < count; start = end) {
+      int id = ids[(int) rowsById[start]];
+      while (end < count && ids[(int) rowsById[end]] == id) {
+        end++;
+      }
+      if (id != Terms.UNBOUND) {
+        terms.read(id, slice);
+        runs.add(new Run(SortKey.of(slice.toTerm()), start, end));
+      }
+    }
+    runs.sort((left, right) -> left.key.compareTo(right.key));
+    int[] ranks = new int[count];
+    int rank = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      if (i == 0 || runs.get(i - 1).key.compareTo(run.key) != 0) {
+        rank++;
+      }
+      for (int at = run.start; at < run.end; at++) {
+        ranks[(int) rowsById[at]] = rank;
+      }
+    }
+    return ranks;
   }
 }

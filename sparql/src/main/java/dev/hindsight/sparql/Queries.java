@@ -1,26 +1,60 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.List;
+import java.util.function.Supplier;
+import org.apache.jena.query.Query;
 import org.apache.jena.sparql.syntax.Element;
 import org.jspecify.annotations.Nullable;
 
 /** Turns SPARQL into shapes. Any thread may call it. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Queries {
+  /** What relative IRIs resolve against when nothing else is given. It names no real place. */
+  public static final String DEFAULT_BASE = "http://hindsight.invalid/";
+
+  private static final StencilCache STENCILS = new StencilCache();
+
   private Queries() {}
 
   /**
-   * Parses a query.
+   * Parses a query. One that differs from an earlier query only in its constants skips Jena.
    *
-   * @param base resolves relative IRIs; with null, a fixed base that names no place does
+   * @param base resolves relative IRIs; null for {@link #DEFAULT_BASE}
    * @throws HindsightException {@code QUERY_SYNTAX} with line and column, or {@code LIMIT_EXCEEDED}
    */
   public static ParsedQuery parse(String text, @Nullable String base) {
-    throw new UnsupportedOperationException();
+    String query = text.startsWith("\uFEFF") ? text.substring(1) : text;
+    String baseIri = base == null ? DEFAULT_BASE : base;
+    ParsedQuery recurring = STENCILS.parse(query, baseIri);
+    return recurring != null ? recurring : parseInFull(query, baseIri);
   }
 
   /** The SELECT of the named variables, in that order, from an update's WHERE clause. */
   public static ParsedQuery select(Element where, List<String> variables) {
-    throw new UnsupportedOperationException();
+    Query query = new Query();
+    query.setQuerySelectType();
+    query.setQueryPattern(where);
+    variables.forEach(query::addResultVar);
+    return withinStack(() -> Translator.translate(query));
+  }
+
+  static ParsedQuery parseInFull(String text, String base) {
+    return withinStack(() -> Translator.translate(JenaParser.parse(text, base)));
+  }
+
+  /** Jena recurses on a long chain such as {@code 1+1+...}, which no count of brackets reveals. */
+  static <T> T withinStack(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (StackOverflowError overflow) {
+      throw tooDeep();
+    }
+  }
+
+  static HindsightException tooDeep() {
+    return new HindsightException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the query is too long a chain of operators: the limit is " + Tree.MAX_DEPTH + " levels");
   }
 }

@@ -1,0 +1,105 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import org.jspecify.annotations.Nullable;
+
+/** The operators {@code =} and {@code <}. Null stands for a type error. */
+final class Comparisons {
+  private static final Term ONE = Term.of(TermKind.BOOLEAN, "1");
+  private static final Term ZERO = Term.of(TermKind.BOOLEAN, "0");
+
+  private Comparisons() {}
+
+  /** How two literals relate. */
+  enum Outcome {
+    LESS,
+    EQUAL,
+    GREATER,
+    /** One is NaN. */
+    UNORDERED,
+    /** Dates whose order depends on a missing time zone. */
+    INDETERMINATE,
+    /** No operator takes this pair. */
+    INCOMPARABLE;
+
+    static Outcome of(int sign) {
+      return sign < 0 ? LESS : sign == 0 ? EQUAL : GREATER;
+    }
+  }
+
+  static @Nullable Boolean booleanOf(Term term) {
+    if (term.equals(Term.TRUE) || term.equals(ONE)) {
+      return true;
+    }
+    return (term.equals(Term.FALSE) || term.equals(ZERO)) ? Boolean.FALSE : null;
+  }
+
+  /** Literals differ when their values are known to; with an unknown value it is an error. */
+  static @Nullable Boolean equal(Term left, Term right) {
+    if (isOnlyItself(left) || isOnlyItself(right)) {
+      return left.equals(right);
+    }
+    return switch (compare(left, right)) {
+      case EQUAL -> true;
+      case LESS, GREATER, UNORDERED -> false;
+      case INDETERMINATE -> null;
+      case INCOMPARABLE -> {
+        if (left.equals(right)) {
+          yield true;
+        }
+        yield (hasKnownValue(left) && hasKnownValue(right)) ? Boolean.FALSE : null;
+      }
+    };
+  }
+
+  static @Nullable Boolean less(Term left, Term right, boolean orEqual) {
+    return switch (compare(left, right)) {
+      case LESS -> true;
+      case EQUAL -> orEqual;
+      case GREATER, UNORDERED -> false;
+      case INDETERMINATE, INCOMPARABLE -> null;
+    };
+  }
+
+  private static boolean isOnlyItself(Term term) {
+    return !term.kind().isLiteral() || term.kind() == TermKind.LANGUAGE;
+  }
+
+  private static boolean hasKnownValue(Term term) {
+    return term.kind() == TermKind.STRING
+        || Numeric.of(term) != null
+        || booleanOf(term) != null
+        || Moment.of(term) != null;
+  }
+
+  private static Outcome compare(Term left, Term right) {
+    Numeric number = Numeric.of(left);
+    if (number != null) {
+      Numeric other = Numeric.of(right);
+      return other == null ? Outcome.INCOMPARABLE : number.compare(other);
+    }
+    if (left.kind() != right.kind()) {
+      return Outcome.INCOMPARABLE;
+    }
+    if (left.kind() == TermKind.STRING) {
+      // UTF-8 sorts as its code points do.
+      return Outcome.of(left.compareTo(right));
+    }
+    if (left.kind() == TermKind.BOOLEAN) {
+      Boolean first = booleanOf(left);
+      Boolean second = booleanOf(right);
+      return first == null || second == null
+          ? Outcome.INCOMPARABLE
+          : Outcome.of(first.compareTo(second));
+    }
+    Moment first = Moment.of(left);
+    Moment second = Moment.of(right);
+    if (first == null || second == null) {
+      return Outcome.INCOMPARABLE;
+    }
+    return left.kind() == TermKind.DATE && first.isIndeterminateWith(second)
+        ? Outcome.INDETERMINATE
+        : Outcome.of(first.instant().compareTo(second.instant()));
+  }
+}

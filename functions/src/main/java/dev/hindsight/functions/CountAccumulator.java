@@ -1,0 +1,37 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** COUNT, which never reads a variable's term. */
+final class CountAccumulator implements Accumulator {
+  private final @Nullable Formula argument;
+  private long[] counts = new long[8];
+
+  /** With no argument, every row counts. */
+  CountAccumulator(@Nullable Formula argument) {
+    this.argument = argument;
+  }
+
+  @Override
+  public void add(Scope scope, int[][] columns, int row, int group) {
+    if (group >= counts.length) {
+      counts = Arrays.copyOf(counts, 2 * group);
+    }
+    if (argument == null || argument.id(Row.of(scope, columns, row)) != Terms.UNBOUND) {
+      counts[group]++;
+    }
+  }
+
+  @Override
+  public int result(Scope scope, int group) {
+    return scope.terms().intern(Term.integer(group < counts.length ? counts[group] : 0));
+  }
+
+  @Override
+  public long bytesUsed() {
+    return (long) Long.BYTES * counts.length;
+  }
+}

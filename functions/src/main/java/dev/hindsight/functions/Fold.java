@@ -1,0 +1,143 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One set function over one group. Null stands for an error or an unbound value. Except for
+ * GROUP_CONCAT, the result does not depend on the order of the values, so no plan changes it.
+ */
+sealed interface Fold {
+  void add(@Nullable Term value);
+
+  @Nullable Term result();
+
+  long textBytes();
+
+  static Fold of(Aggregate aggregate) {
+    return switch (aggregate.kind()) {
+      case SUM -> new Sum(false);
+      case AVG -> new Sum(true);
+      case MIN -> new Extreme(true);
+      case MAX, SAMPLE -> new Extreme(false);
+      case GROUP_CONCAT -> new Concatenation(aggregate.separator());
+      case COUNT -> throw new IllegalArgumentException("COUNT needs no values");
+    };
+  }
+
+  /** Adds exactly and rounds once, since rounding at each step would depend on the order. */
+  final class Sum implements Fold {
+    private final boolean average;
+    private Numeric.Type type = Numeric.Type.INTEGER;
+    private BigDecimal finite = BigDecimal.ZERO;
+    private double infinite;
+    private long count;
+    private boolean failed;
+
+    Sum(boolean average) {
+      this.average = average;
+    }
+
+    @Override
+    public void add(@Nullable Term value) {
+      Numeric number = value == null ? null : Numeric.of(value);
+      if (number == null) {
+        failed = true;
+        return;
+      }
+      count++;
+      type = type.widest(number.type());
+      if (number.isFinite()) {
+        finite =
+            finite.add(number.type().isExact() ? number.exact() : new BigDecimal(number.real()));
+      } else {
+        infinite += number.real();
+      }
+    }
+
+    @Override
+    public @Nullable Term result() {
+      Numeric sum = Numeric.ofExact(type.isExact() ? type : Numeric.Type.DECIMAL, finite);
+      if (!type.isExact()) {
+        sum = Numeric.ofReal(type, infinite == 0 ? sum.promoted(type) : infinite);
+      }
+      Numeric result = average && count > 0 ? sum.apply('/', Numeric.ofInteger(count)) : sum;
+      return failed || result == null ? null : result.term();
+    }
+
+    @Override
+    public long textBytes() {
+      return 0;
+    }
+  }
+
+  /** MIN or MAX in the order of ORDER BY, where an error is lowest. Spelling breaks ties. */
+  final class Extreme implements Fold {
+    private final Comparator<SortKey> direction;
+    private final boolean lowest;
+    private @Nullable SortKey best;
+    private boolean sawError;
+
+    Extreme(boolean lowest) {
+      this.lowest = lowest;
+      direction = lowest ? Comparator.reverseOrder() : Comparator.naturalOrder();
+    }
+
+    @Override
+    public void add(@Nullable Term value) {
+      if (value == null) {
+        sawError = true;
+        return;
+      }
+      SortKey key = SortKey.of(value);
+      int order = best == null ? 1 : direction.compare(key, best);
+      if (order > 0 || (order == 0 && best != null && value.compareTo(best.term()) < 0)) {
+        best = key;
+      }
+    }
+
+    @Override
+    public @Nullable Term result() {
+      return best == null || (sawError && lowest) ? null : best.term();
+    }
+
+    @Override
+    public long textBytes() {
+      return best == null ? 0 : best.term().bytes().length;
+    }
+  }
+
+  /** GROUP_CONCAT, in the order in which rows arrive. */
+  final class Concatenation implements Fold {
+    private final StringJoiner text;
+    private boolean failed;
+
+    Concatenation(String separator) {
+      text = new StringJoiner(separator);
+    }
+
+    @Override
+    public void add(@Nullable Term value) {
+      if (value == null || value.kind() == TermKind.BLANK) {
+        failed = true;
+      } else {
+        Strings.checkLength(text.add(value.text()).length());
+      }
+    }
+
+    @Override
+    public @Nullable Term result() {
+      return failed ? null : Term.string(text.toString());
+    }
+
+    @Override
+    public long textBytes() {
+      return 2L * text.length();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** An aggregate that looks at its values, with one {@link Fold} for each group. */
+final class FoldAccumulator implements Accumulator {
+  private static final int BYTES_PER_GROUP = 96;
+
+  private final Formula argument;
+  private final Supplier<Fold> empty;
+  private final List<Fold> folds = new ArrayList<>();
+  private long textBytes;
+
+  FoldAccumulator(Formula argument, Supplier<Fold> empty) {
+    this.argument = argument;
+    this.empty = empty;
+  }
+
+  @Override
+  public void add(Scope scope, int[][] columns, int row, int group) {
+    Fold fold = fold(group);
+    textBytes -= fold.textBytes();
+    fold.add(argument.term(Row.of(scope, columns, row)));
+    textBytes += fold.textBytes();
+  }
+
+  @Override
+  public int result(Scope scope, int group) {
+    Term result = fold(group).result();
+    return result == null ? Terms.UNBOUND : scope.terms().intern(result);
+  }
+
+  @Override
+  public long bytesUsed() {
+    return (long) BYTES_PER_GROUP * folds.size() + textBytes;
+  }
+
+  private Fold fold(int group) {
+    while (folds.size() <= group) {
+      folds.add(empty.get());
+    }
+    return folds.get(group);
+  }
+}

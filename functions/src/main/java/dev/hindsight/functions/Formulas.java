@@ -1,0 +1,223 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Formula.Condition;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles expressions: the table from each function's name to its meaning. */
+final class Formulas {
+  private Formulas() {}
+
+  private interface Unary {
+    @Nullable Term apply(Term value);
+  }
+
+  private interface Binary {
+    @Nullable Term apply(Term left, Term right);
+  }
+
+  private interface Relation {
+    @Nullable Boolean holds(Term left, Term right);
+  }
+
+  private interface Variadic {
+    @Nullable Term apply(Row row, Term[] values);
+  }
+
+  static Formula compile(Expression expression) {
+    return switch (expression) {
+      case Operand.Variable(int slot) -> new Formula.Column(slot);
+      case Operand.Constant(Term term) -> _ -> term;
+      case Operand.Parameter(int index) -> row -> row.scope().parameter(index);
+      case Expression.Call(String function, List<Expression> arguments) ->
+          call(function, arguments.stream().map(Formulas::compile).toArray(Formula[]::new));
+      case Expression.Exists _ -> throw new IllegalArgumentException("EXISTS needs a plan");
+    };
+  }
+
+  private static Formula call(String function, Formula[] in) {
+    return switch (function) {
+      case "&&" -> connective(in, false);
+      case "||" -> connective(in, true);
+      case "!" -> not(in[0]);
+      case "=" -> relation(in, Comparisons::equal);
+      case "!=" -> not(relation(in, Comparisons::equal));
+      case "<" -> relation(in, (left, right) -> Comparisons.less(left, right, false));
+      case "<=" -> relation(in, (left, right) -> Comparisons.less(left, right, true));
+      case ">" -> relation(in, (left, right) -> Comparisons.less(right, left, false));
+      case ">=" -> relation(in, (left, right) -> Comparisons.less(right, left, true));
+      case "in" -> member(in);
+      case "notin" -> not(member(in));
+      case "sameterm" -> relation(in, Term::equals);
+      case "bound" -> (Condition) row -> in[0].id(row) != Terms.UNBOUND;
+      case "if" -> choice(in);
+      case "coalesce" -> coalesce(in);
+      case "+" -> in.length == 1 ? numeric(in, Numeric::term) : arithmetic(in, '+');
+      case "-" -> in.length == 1 ? numeric(in, Numeric::negate) : arithmetic(in, '-');
+      case "*", "/" -> arithmetic(in, function.charAt(0));
+      case "abs" -> numeric(in, Numeric::abs);
+      case "ceil" -> numeric(in, Numeric::ceiling);
+      case "floor" -> numeric(in, Numeric::floor);
+      case "round" -> numeric(in, Numeric::round);
+      case "rand" -> _ -> Numeric.ofDouble(ThreadLocalRandom.current().nextDouble()).term();
+      case "isiri", "isuri" -> unary(in, term -> Term.bool(term.kind() == TermKind.IRI));
+      case "isblank" -> unary(in, term -> Term.bool(term.kind() == TermKind.BLANK));
+      case "isliteral" -> unary(in, term -> Term.bool(term.kind().isLiteral()));
+      case "isnumeric" -> unary(in, term -> Term.bool(Numeric.of(term) != null));
+      case "str" -> unary(in, Strings::str);
+      case "lang" -> unary(in, TermFunctions::language);
+      case "datatype" -> unary(in, TermFunctions::datatype);
+      case "iri", "uri" -> variadic(in, (_, values) -> TermFunctions.iri(values));
+      case "bnode" -> variadic(in, (_, values) -> TermFunctions.blank(values));
+      case "strdt" -> binary(in, TermFunctions::typed);
+      case "strlang" -> binary(in, TermFunctions::tagged);
+      case "uuid" -> _ -> Term.iri("urn:uuid:" + java.util.UUID.randomUUID());
+      case "struuid" -> _ -> Term.string(java.util.UUID.randomUUID().toString());
+      case "strlen" -> unary(in, Strings::length);
+      case "substr" -> variadic(in, (_, values) -> Strings.substring(values));
+      case "ucase" -> unary(in, term -> Strings.map(term, text -> text.toUpperCase(Locale.ROOT)));
+      case "lcase" -> unary(in, term -> Strings.map(term, text -> text.toLowerCase(Locale.ROOT)));
+      case "strstarts" -> relation(in, Strings::startsWith);
+      case "strends" -> relation(in, Strings::endsWith);
+      case "contains" -> relation(in, Strings::contains);
+      case "strbefore" -> binary(in, (text, part) -> Strings.beside(text, part, true));
+      case "strafter" -> binary(in, (text, part) -> Strings.beside(text, part, false));
+      case "encode_for_uri" -> unary(in, Strings::encodeForUri);
+      case "concat" -> variadic(in, (_, values) -> Strings.concat(values));
+      case "langmatches" -> relation(in, Strings::languageMatches);
+      case "regex" -> variadic(in, Regex::matches);
+      case "replace" -> variadic(in, Regex::replace);
+      case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
+      case "sha1", "sha256", "sha384", "sha512" ->
+          unary(in, term -> Strings.digest(term, "SHA-" + function.substring(3)));
+      case "now" -> row -> Moment.now(row.scope().nowMillis());
+      case "year", "month", "day", "hours", "minutes", "seconds", "timezone", "tz" ->
+          unary(in, term -> Moment.field(term, function));
+      default -> in.length == 1 ? unary(in, term -> Casts.cast(term, function)) : _ -> null;
+    };
+  }
+
+  /** AND or OR: one decisive operand outweighs any error. */
+  private static Condition connective(Formula[] in, boolean decisive) {
+    return row -> {
+      Boolean result = !decisive;
+      for (Formula operand : in) {
+        Boolean truth = operand.truth(row);
+        if (truth == null) {
+          result = null;
+        } else if (truth == decisive) {
+          return decisive;
+        }
+      }
+      return result;
+    };
+  }
+
+  private static Condition not(Formula operand) {
+    return row -> {
+      Boolean truth = operand.truth(row);
+      return truth == null ? null : Boolean.valueOf(!truth);
+    };
+  }
+
+  private static Condition member(Formula[] in) {
+    return row -> {
+      Term value = in[0].term(row);
+      Boolean result = false;
+      for (int i = 1; i < in.length; i++) {
+        Term candidate = in[i].term(row);
+        Boolean equal =
+            (value == null || candidate == null) ? null : Comparisons.equal(value, candidate);
+        if (equal == null) {
+          result = null;
+        } else if (equal) {
+          return true;
+        }
+      }
+      return result;
+    };
+  }
+
+  private static Formula choice(Formula[] in) {
+    return row -> {
+      Boolean truth = in[0].truth(row);
+      return truth == null ? null : in[truth ? 1 : 2].term(row);
+    };
+  }
+
+  private static Formula coalesce(Formula[] in) {
+    return row -> {
+      for (Formula operand : in) {
+        Term term = operand.term(row);
+        if (term != null) {
+          return term;
+        }
+      }
+      return null;
+    };
+  }
+
+  private static Formula numeric(Formula[] in, Function<Numeric, Term> function) {
+    return unary(
+        in,
+        term -> {
+          Numeric number = Numeric.of(term);
+          return number == null ? null : function.apply(number);
+        });
+  }
+
+  private static Formula arithmetic(Formula[] in, char operator) {
+    return binary(
+        in,
+        (leftTerm, rightTerm) -> {
+          Numeric left = Numeric.of(leftTerm);
+          Numeric right = Numeric.of(rightTerm);
+          Numeric result = left == null || right == null ? null : left.apply(operator, right);
+          return result == null ? null : result.term();
+        });
+  }
+
+  private static Formula unary(Formula[] in, Unary function) {
+    Formula operand = in[0];
+    return row -> {
+      Term value = operand.term(row);
+      return value == null ? null : function.apply(value);
+    };
+  }
+
+  private static Formula binary(Formula[] in, Binary function) {
+    return variadic(in, (_, values) -> function.apply(values[0], values[1]));
+  }
+
+  private static Condition relation(Formula[] in, Relation relation) {
+    Formula first = in[0];
+    Formula second = in[1];
+    return row -> {
+      Term left = first.term(row);
+      Term right = second.term(row);
+      return (left == null || right == null) ? null : relation.holds(left, right);
+    };
+  }
+
+  private static Formula variadic(Formula[] in, Variadic function) {
+    return row -> {
+      Term[] values = new Term[in.length];
+      for (int i = 0; i < in.length; i++) {
+        Term value = in[i].term(row);
+        if (value == null) {
+          return null;
+        }
+        values[i] = value;
+      }
+      return function.apply(row, values);
+    };
+  }
+}

@@ -1,0 +1,162 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** REGEX and REPLACE for one pattern. A match that backtracks for long can be stopped. */
+final class Regex {
+  private static final Pattern PLAIN_WORDS = Pattern.compile("[a-zA-Z0-9 _,:;/-]*");
+
+  private final Term source;
+  private final Term flags;
+  private final @Nullable Pattern pattern;
+
+  /** The pattern, if it is plain ASCII text that a substring search can find. */
+  private final @Nullable String words;
+
+  private final boolean ignoresCase;
+
+  Regex(Term source, Term flags) {
+    this.source = source;
+    this.flags = flags;
+    boolean strings = source.kind() == TermKind.STRING && flags.kind() == TermKind.STRING;
+    pattern = strings ? XpathRegex.compile(source.text(), flags.text()) : null;
+    ignoresCase = flags.text().contains("i");
+    boolean plain = PLAIN_WORDS.matcher(source.text()).matches() && !flags.text().contains("x");
+    words = plain ? folded(source.text()) : null;
+  }
+
+  boolean isFor(Term otherSource, Term otherFlags) {
+    return source.equals(otherSource) && flags.equals(otherFlags);
+  }
+
+  static @Nullable Term matches(Row row, Term[] values) {
+    Regex regex = row.regex(values[1], values.length > 2 ? values[2] : Strings.EMPTY);
+    if (regex.pattern == null || !Strings.isString(values[0])) {
+      return null;
+    }
+    String text = values[0].text();
+    boolean ascii = text.length() == values[0].bytes().length - Strings.start(values[0]);
+    return Term.bool(
+        (regex.words != null && ascii)
+            ? regex.folded(text).contains(regex.words)
+            : find(regex.pattern.matcher(new WatchedText(text, row.scope()))));
+  }
+
+  static @Nullable Term replace(Row row, Term[] values) {
+    Regex regex = row.regex(values[1], values.length > 3 ? values[3] : Strings.EMPTY);
+    if (regex.pattern == null
+        || !Strings.isString(values[0])
+        || values[2].kind() != TermKind.STRING
+        || find(regex.pattern.matcher(""))) {
+      return null;
+    }
+    String text = values[0].text();
+    String replacement = values[2].text();
+    if (regex.flags.text().contains("q")) {
+      replacement = Matcher.quoteReplacement(replacement);
+    } else if (!isReplacement(replacement)) {
+      return null;
+    }
+    Matcher matcher = regex.pattern.matcher(new WatchedText(text, row.scope()));
+    StringBuilder result = new StringBuilder();
+    int copied = 0;
+    for (; find(matcher); copied = matcher.end()) {
+      expand(replacement, matcher, result.append(text, copied, matcher.start()));
+    }
+    return Strings.like(values[0], result.append(text, copied, text.length()).toString());
+  }
+
+  private static boolean isReplacement(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next == '\\' || next == '$') {
+        String allowed = next == '$' ? "0123456789" : "\\$";
+        if (++at == text.length() || allowed.indexOf(text.charAt(at)) < 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Unlike Java's own expansion, a group that does not exist stands for nothing. */
+  private static void expand(String replacement, Matcher matcher, StringBuilder into) {
+    for (int at = 0; at < replacement.length(); at++) {
+      char next = replacement.charAt(at);
+      if (next != '$') {
+        into.append(next == '\\' ? replacement.charAt(++at) : next);
+      } else {
+        int group = replacement.charAt(++at) - '0';
+        for (; at + 1 < replacement.length(); at++) {
+          int digit = replacement.charAt(at + 1) - '0';
+          if (digit < 0 || digit > 9 || 10 * group + digit > matcher.groupCount()) {
+            break;
+          }
+          group = 10 * group + digit;
+        }
+        if (group <= matcher.groupCount()) {
+          into.append(Objects.requireNonNullElse(matcher.group(group), ""));
+        }
+      }
+      Strings.checkLength(into.length());
+    }
+  }
+
+  private String folded(String text) {
+    return ignoresCase ? text.toLowerCase(Locale.ROOT) : text;
+  }
+
+  private static boolean find(Matcher matcher) {
+    try {
+      return matcher.find();
+    } catch (StackOverflowError tooDeep) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "a regular expression repeats a group too often in one string");
+    }
+  }
+
+  /** Text that gives the run a chance to stop every so many reads. */
+  private static final class WatchedText implements CharSequence {
+    private static final int READS_PER_CHECKPOINT = 1 << 14;
+
+    private final String text;
+    private final Scope scope;
+    private int reads;
+
+    WatchedText(String text, Scope scope) {
+      this.text = text;
+      this.scope = scope;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++reads % READS_PER_CHECKPOINT == 0) {
+        scope.checkpoint();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import java.util.ArrayList;
+
+/** The solution being evaluated, with one run's scratch space. A run reuses it for every row. */
+final class Row {
+  private static final Object KEY = new Object();
+  private static final int MAX_CACHED_REGEXES = 16;
+
+  private final Slice slice = new Slice();
+  private final ArrayList<Regex> regexes = new ArrayList<>();
+  private final Scope scope;
+  private int[][] columns = {};
+  private int index;
+
+  private Row(Scope scope) {
+    this.scope = scope;
+  }
+
+  static Row of(Scope scope, int[][] columns, int index) {
+    Row row = scope.local(KEY, () -> new Row(scope));
+    row.columns = columns;
+    row.index = index;
+    return row;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  int id(int slot) {
+    int[] column = slot < columns.length ? columns[slot] : null;
+    return column == null ? Terms.UNBOUND : column[index];
+  }
+
+  Term term(int id) {
+    scope.terms().read(id, slice);
+    return slice.toTerm();
+  }
+
+  Regex regex(Term pattern, Term flags) {
+    for (Regex regex : regexes) {
+      if (regex.isFor(pattern, flags)) {
+        return regex;
+      }
+    }
+    if (regexes.size() == MAX_CACHED_REGEXES) {
+      regexes.clear();
+    }
+    regexes.add(new Regex(pattern, flags));
+    return regexes.getLast();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A term's place in the order of ORDER BY. It is a total order that agrees with {@code <} wherever
+ * that operator is true.
+ *
+ * @param value what orders the families that have values; null in those ordered by text
+ */
+record SortKey(Family family, @Nullable BigDecimal value, Term term, int textStart)
+    implements Comparable<SortKey> {
+  enum Family {
+    BLANK,
+    IRI,
+    NOT_A_NUMBER,
+    MINUS_INFINITY,
+    NUMBER,
+    INFINITY,
+    BOOLEAN,
+    DATE_TIME,
+    DATE,
+    STRING,
+    OTHER
+  }
+
+  static SortKey of(Term term) {
+    Numeric number = Numeric.of(term);
+    if (number != null) {
+      return number(number, term);
+    }
+    Boolean truth = Comparisons.booleanOf(term);
+    if (truth != null) {
+      return new SortKey(Family.BOOLEAN, truth ? BigDecimal.ONE : BigDecimal.ZERO, term, 0);
+    }
+    Moment moment = Moment.of(term);
+    if (moment != null) {
+      Family family = term.kind() == TermKind.DATE ? Family.DATE : Family.DATE_TIME;
+      return new SortKey(family, moment.instant(), term, 0);
+    }
+    Family family =
+        switch (term.kind()) {
+          case BLANK -> Family.BLANK;
+          case IRI -> Family.IRI;
+          case STRING, LANGUAGE -> Family.STRING;
+          default -> Family.OTHER;
+        };
+    return new SortKey(family, null, term, Strings.start(term));
+  }
+
+  private static SortKey number(Numeric number, Term term) {
+    if (number.isFinite()) {
+      BigDecimal value =
+          number.type().isExact() ? number.exact() : BigDecimal.valueOf(number.real());
+      return new SortKey(Family.NUMBER, value, term, 0);
+    }
+    Family infinity = number.real() > 0 ? Family.INFINITY : Family.MINUS_INFINITY;
+    Family family = Double.isNaN(number.real()) ? Family.NOT_A_NUMBER : infinity;
+    return new SortKey(family, BigDecimal.ZERO, term, 0);
+  }
+
+  @Override
+  public int compareTo(SortKey other) {
+    if (family != other.family) {
+      return family.compareTo(other.family);
+    }
+    if (value != null && other.value != null) {
+      return value.compareTo(other.value);
+    }
+    byte[] left = term.bytes();
+    byte[] right = other.term.bytes();
+    int byText =
+        Arrays.compareUnsigned(left, textStart, left.length, right, other.textStart, right.length);
+    return byText != 0 ? byText : term.compareTo(other.term);
+  }
+}

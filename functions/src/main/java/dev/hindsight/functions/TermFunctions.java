@@ -1,0 +1,76 @@
+package dev.hindsight.functions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.apache.jena.rfc3986.IRI3986;
+import org.apache.jena.rfc3986.IRIParseException;
+import org.apache.jena.rfc3986.RFC3986;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that take terms apart and build them. Null stands for an error. */
+final class TermFunctions {
+  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(?:-[a-zA-Z0-9]++)*+");
+
+  private TermFunctions() {}
+
+  static @Nullable Term language(Term term) {
+    return term.kind().isLiteral() ? Term.string(term.language()) : null;
+  }
+
+  static @Nullable Term datatype(Term term) {
+    String datatype = term.datatype();
+    return datatype == null ? null : Term.iri(datatype);
+  }
+
+  /** IRI(text), with the query's base as a second argument. */
+  static @Nullable Term iri(Term[] values) {
+    if (values[0].kind() != TermKind.STRING) {
+      return values[0].kind() == TermKind.IRI ? values[0] : null;
+    }
+    try {
+      IRI3986 iri = RFC3986.create(values[0].text());
+      if (iri.hasScheme()) {
+        return Term.iri(values[0].text());
+      }
+      return values.length == 1
+          ? null
+          : Term.iri(RFC3986.create(values[1].text()).resolve(iri).str());
+    } catch (IRIParseException notAnIri) {
+      return null;
+    }
+  }
+
+  /**
+   * BNODE(), or BNODE(text) with a blank node that stands for the solution as a second argument.
+   */
+  static @Nullable Term blank(Term[] values) {
+    if (values.length > 0 && values[0].kind() != TermKind.STRING) {
+      return null;
+    }
+    UUID label =
+        values.length < 2
+            ? UUID.randomUUID()
+            : UUID.nameUUIDFromBytes((values[1].text() + values[0].text()).getBytes(UTF_8));
+    return Term.blank(label.toString().replace("-", ""));
+  }
+
+  static @Nullable Term typed(Term text, Term datatype) {
+    return text.kind() == TermKind.STRING
+            && datatype.kind() == TermKind.IRI
+            && !datatype.text().equals("http://www.w3.org/1999/02/22-rdf-syntax-ns#langString")
+        ? Term.typed(text.text(), datatype.text())
+        : null;
+  }
+
+  static @Nullable Term tagged(Term text, Term tag) {
+    return text.kind() == TermKind.STRING
+            && tag.kind() == TermKind.STRING
+            && LANGUAGE_TAG.matcher(tag.text()).matches()
+        ? Term.language(text.text(), tag.text())
+        : null;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.Tree.Tag;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A query with its patterns in canonical order, and its symbols numbered as they then appear. */
+record Canonical(Shape shape, Term[] parameters) {
+  static Canonical of(Algebra root, List<Integer> outputs, List<Term> values) {
+    Map<Long, Integer> parameters = new LinkedHashMap<>();
+    Tree sorted = CanonicalOrder.sort(TreeWriter.query(root, outputs));
+    Shape shape = TreeReader.shape(renamed(sorted, new HashMap<>(), parameters));
+    return new Canonical(
+        shape,
+        parameters.keySet().stream().map(old -> values.get(old.intValue())).toArray(Term[]::new));
+  }
+
+  private static Tree renamed(Tree tree, Map<Long, Integer> slots, Map<Long, Integer> parameters) {
+    if (tree.tag() == Tag.VARIABLE || tree.tag() == Tag.PARAMETER) {
+      Map<Long, Integer> numbers = tree.tag() == Tag.VARIABLE ? slots : parameters;
+      return Tree.leaf(tree.tag(), numbers.computeIfAbsent(tree.number(), _ -> numbers.size()));
+    }
+    List<Tree> children = new ArrayList<>(tree.children().size());
+    for (Tree child : tree.children()) {
+      children.add(renamed(child, slots, parameters));
+    }
+    return new Tree(tree.tag(), tree.number(), tree.bytes(), children);
+  }
+}

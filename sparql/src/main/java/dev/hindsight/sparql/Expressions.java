@@ -1,0 +1,127 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.expr.E_BNode;
+import org.apache.jena.sparql.expr.E_Function;
+import org.apache.jena.sparql.expr.E_IRI;
+import org.apache.jena.sparql.expr.E_LogicalAnd;
+import org.apache.jena.sparql.expr.E_LogicalOr;
+import org.apache.jena.sparql.expr.E_NotExists;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.ExprAggregator;
+import org.apache.jena.sparql.expr.ExprFunction;
+import org.apache.jena.sparql.expr.ExprFunction2;
+import org.apache.jena.sparql.expr.ExprFunctionOp;
+import org.apache.jena.sparql.expr.ExprVar;
+import org.apache.jena.sparql.expr.NodeValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates the expressions that are evaluated on one solution.
+ *
+ * <p>BNODE(text) must give one node per solution and text. So a hidden variable gets a new blank
+ * node for each solution, and is passed as a second argument.
+ */
+final class Expressions {
+  private final Names names;
+  private Operand.@Nullable Variable solution;
+  private boolean solutionIsBound;
+  private @Nullable Algebra lastExtend;
+
+  Expressions(Names names) {
+    this.names = names;
+  }
+
+  /** Binds what the expressions translated so far need. */
+  Algebra prepare(Algebra input) {
+    if (solution == null || solutionIsBound) {
+      return input;
+    }
+    solutionIsBound = true;
+    return new Algebra.Extend(input, solution.slot(), new Expression.Call("bnode", List.of()));
+  }
+
+  Algebra filter(Algebra input, List<Expression> conditions) {
+    return conditions.isEmpty() ? input : new Algebra.Filter(prepare(input), conditions);
+  }
+
+  Algebra extend(Algebra input, Var variable, Expr expression) {
+    if (input != lastExtend) {
+      solution = null;
+      solutionIsBound = false;
+    }
+    Expression value = translate(expression);
+    lastExtend = new Algebra.Extend(prepare(input), names.slot(variable), value);
+    return lastExtend;
+  }
+
+  List<Expression> conjuncts(Expr expression) {
+    return operands(expression, E_LogicalAnd.class);
+  }
+
+  Expression translate(Expr expression) {
+    return switch (expression) {
+      case ExprVar variable -> names.variable(variable.asVar());
+      case ExprAggregator aggregate -> names.variable(aggregate.getVar());
+      case NodeValue constant -> names.operand(constant.asNode());
+      case ExprFunctionOp test -> {
+        Expression exists = new Expression.Exists(new Patterns(names).translate(test.getElement()));
+        yield test instanceof E_NotExists ? new Expression.Call("!", List.of(exists)) : exists;
+      }
+      case E_LogicalAnd _ -> new Expression.Call("&&", conjuncts(expression));
+      case E_LogicalOr _ -> new Expression.Call("||", operands(expression, E_LogicalOr.class));
+      case E_IRI iri when iri.getParserBase() != null ->
+          new Expression.Call(
+              "iri",
+              List.of(translate(iri.getArg()), names.ownParameter(Term.iri(iri.getParserBase()))));
+      case E_BNode.BNode1 blank -> {
+        Expression text = translate(blank.getArg());
+        if (solution == null) {
+          solution = new Operand.Variable(names.freshSlot());
+        }
+        yield new Expression.Call("bnode", List.of(text, solution));
+      }
+      case ExprFunction call ->
+          new Expression.Call(name(call), call.getArgs().stream().map(this::translate).toList());
+      default ->
+          throw new HindsightException(
+              ErrorCode.UNSUPPORTED, "not part of SPARQL 1.1: " + expression);
+    };
+  }
+
+  private static String name(ExprFunction call) {
+    if (call instanceof E_Function) {
+      return call.getFunctionIRI();
+    }
+    return call.getOpName() != null
+        ? call.getOpName()
+        : call.getFunctionSymbol().getSymbol().toLowerCase(Locale.ROOT);
+  }
+
+  /** The operands of a chain of one operator, which may be too long for recursion. */
+  private List<Expression> operands(Expr chain, Class<? extends ExprFunction2> operator) {
+    List<Expression> operands = new ArrayList<>();
+    Deque<Expr> pending = new ArrayDeque<>(List.of(chain));
+    while (!pending.isEmpty()) {
+      Expr next = pending.pop();
+      if (operator.isInstance(next)) {
+        pending.push(operator.cast(next).getArg2());
+        pending.push(operator.cast(next).getArg1());
+      } else {
+        operands.add(translate(next));
+      }
+    }
+    return operands;
+  }
+}

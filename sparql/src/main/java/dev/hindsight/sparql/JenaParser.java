@@ -1,0 +1,155 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.Nodes;
+import java.io.StringReader;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.irix.IRIx;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryParseException;
+import org.apache.jena.query.Syntax;
+import org.apache.jena.shared.JenaException;
+import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
+import org.apache.jena.sparql.lang.SyntaxVarScope;
+import org.apache.jena.sparql.lang.sparql_11.javacc.JavaCharStream;
+import org.apache.jena.sparql.lang.sparql_11.javacc.ParseException;
+import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
+import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11TokenManager;
+import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
+import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
+import org.apache.jena.sys.JenaSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Jena's SPARQL 1.1 parser, with a limit on nesting. It never looks inside a constant, so whether a
+ * query parses does not depend on its parameters.
+ */
+final class JenaParser extends SPARQLParser11 {
+  static final int MAX_BRACKET_DEPTH = 128;
+
+  static {
+    JenaSystem.init();
+  }
+
+  private JenaParser(String text) {
+    super(new DepthLimitedTokens(text));
+  }
+
+  static Query parse(String text, String base) {
+    JenaParser parser = new JenaParser(text);
+    try {
+      Query query = new Query();
+      query.setSyntax(Syntax.syntaxSPARQL_11);
+      query.setStrict(true);
+      query.setBase(IRIx.create(base));
+      parser.setQuery(query);
+      parser.QueryUnit();
+      SyntaxVarScope.check(query);
+      return query;
+    } catch (ParseException failure) {
+      Token at = parser.token.next == null ? parser.token : parser.token.next;
+      String found = at.kind == EOF ? "the query ends early" : "unexpected " + brief(at.image);
+      throw syntaxError(at.beginLine, at.beginColumn, found);
+    } catch (QueryParseException failure) {
+      String cause =
+          String.valueOf(failure.getMessage()).replaceFirst("^Line \\d+, column \\d+: ", "");
+      throw failure.getLine() > 0
+          ? syntaxError(failure.getLine(), failure.getColumn(), cause)
+          : syntaxError(parser.token.endLine, parser.token.endColumn, cause);
+    } catch (JenaException failure) {
+      throw syntaxError(parser.token.endLine, parser.token.endColumn, failure.getMessage());
+    }
+  }
+
+  private static HindsightException syntaxError(int line, int column, @Nullable String cause) {
+    return new HindsightException(
+        ErrorCode.QUERY_SYNTAX,
+        "line %d, column %d: %s"
+            .formatted(Math.max(1, line), Math.max(1, column), brief(String.valueOf(cause))));
+  }
+
+  private static String brief(String text) {
+    return text.length() <= 200 ? text : text.substring(0, 200) + "...";
+  }
+
+  // Jena would read <_:label> as a blank node of the data.
+  @Override
+  protected Node createNode(String iri) {
+    return NodeFactory.createURI(iri);
+  }
+
+  // Jena would keep every unknown datatype for the life of the process.
+  @Override
+  protected Node createLiteral(String text, @Nullable String tag, @Nullable String datatype) {
+    return datatype == null
+        ? super.createLiteral(text, tag, null)
+        : Nodes.node(Term.typed(text, datatype));
+  }
+
+  // Jena would compile a constant pattern of REGEX or REPLACE now, in Java's dialect.
+  @Override
+  protected Expr asExpr(Node node) {
+    if (!node.isLiteral() || Nodes.term(node).kind() != TermKind.STRING) {
+      return super.asExpr(node);
+    }
+    return new NodeValueString(node.getLiteralLexicalForm(), node) {
+      @Override
+      public boolean isConstant() {
+        return false;
+      }
+    };
+  }
+
+  private static final class DepthLimitedTokens extends SPARQLParser11TokenManager {
+    private int depth;
+
+    DepthLimitedTokens(String text) {
+      // The stream grows its buffer in small steps, which is quadratic in a long literal.
+      super(new JavaCharStream(new StringReader(text), 1, 1, bufferLength(text)));
+      input_stream.setTabSize(1);
+    }
+
+    private static int bufferLength(String text) {
+      return text.length() + 16;
+    }
+
+    @Override
+    public Token getNextToken() {
+      Token token = read();
+      switch (token.kind) {
+        case LPAREN, LBRACE, LBRACKET -> depth++;
+        case RPAREN, RBRACE, RBRACKET -> depth--;
+        default -> {}
+      }
+      if (depth > MAX_BRACKET_DEPTH) {
+        throw new HindsightException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "line %d, column %d: brackets nest more than %d deep"
+                .formatted(token.beginLine, token.beginColumn, MAX_BRACKET_DEPTH));
+      }
+      return token;
+    }
+
+    private Token read() {
+      try {
+        return super.getNextToken();
+      } catch (TokenMgrError failure) {
+        throw errorHere("not a SPARQL token: " + input_stream.GetImage());
+      } catch (VirtualMachineError failure) {
+        throw failure;
+      } catch (Error failure) {
+        // The generated stream reports a malformed code point escape as a bare Error.
+        throw errorHere(failure.getMessage());
+      }
+    }
+
+    private HindsightException errorHere(@Nullable String cause) {
+      return syntaxError(input_stream.getBeginLine(), input_stream.getBeginColumn(), cause);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import dev.hindsight.rdf.Nodes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.core.Var;
+
+/** Numbers the variables of one scope, and the parameters of the whole query. */
+final class Names {
+  private final Map<Var, Integer> slots = new HashMap<>();
+  private final Counts query;
+
+  private static final class Counts {
+    final List<Term> parameters = new ArrayList<>();
+    final Map<Term, Operand> shared = new HashMap<>();
+    int slots;
+  }
+
+  Names() {
+    this(new Counts());
+  }
+
+  private Names(Counts query) {
+    this.query = query;
+  }
+
+  /** A scope that has only the given variables in common with this one. */
+  Names inner(Collection<Var> visible) {
+    Names inner = new Names(query);
+    visible.forEach(variable -> inner.slots.put(variable, slot(variable)));
+    return inner;
+  }
+
+  int slot(Var variable) {
+    return slots.computeIfAbsent(variable, _ -> freshSlot());
+  }
+
+  List<Integer> slots(Collection<Var> variables) {
+    return variables.stream().map(this::slot).toList();
+  }
+
+  int freshSlot() {
+    return query.slots++;
+  }
+
+  Operand variable(Var variable) {
+    return new Operand.Variable(slot(variable));
+  }
+
+  /** A variable, or the one parameter that stands for every use of a constant. */
+  Operand operand(Node node) {
+    return node.isVariable()
+        ? variable(Var.alloc(node))
+        : query.shared.computeIfAbsent(Nodes.term(node), this::ownParameter);
+  }
+
+  /** A parameter that stays apart from others with the same value. */
+  Operand ownParameter(Term value) {
+    query.parameters.add(value);
+    return new Operand.Parameter(query.parameters.size() - 1);
+  }
+
+  List<Term> parameters() {
+    return query.parameters;
+  }
+}

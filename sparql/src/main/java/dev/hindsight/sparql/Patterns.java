@@ -1,0 +1,190 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.rdf.Nodes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.apache.jena.graph.Node;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.core.Var;
+import org.apache.jena.sparql.engine.binding.Binding;
+import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.sparql.syntax.ElementBind;
+import org.apache.jena.sparql.syntax.ElementData;
+import org.apache.jena.sparql.syntax.ElementFilter;
+import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementMinus;
+import org.apache.jena.sparql.syntax.ElementNamedGraph;
+import org.apache.jena.sparql.syntax.ElementOptional;
+import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.sparql.syntax.ElementService;
+import org.apache.jena.sparql.syntax.ElementSubQuery;
+import org.apache.jena.sparql.syntax.ElementTriplesBlock;
+import org.apache.jena.sparql.syntax.ElementUnion;
+import org.apache.jena.sparql.syntax.PatternVars;
+
+/** Translates graph patterns, as section 18.2.2 of SPARQL 1.1 Query does. */
+final class Patterns {
+  /** A VALUES block with more rows is padded, so that blocks of similar length share a shape. */
+  static final int MAX_EXACT_ROWS = 16;
+
+  private final Names names;
+
+  Patterns(Names names) {
+    this.names = names;
+  }
+
+  static Algebra join(List<Algebra> inputs) {
+    List<Algebra> flat = new ArrayList<>();
+    for (Algebra input : inputs) {
+      flat.addAll(input instanceof Algebra.Join(List<Algebra> nested) ? nested : List.of(input));
+    }
+    return flat.size() == 1 ? flat.getFirst() : new Algebra.Join(flat);
+  }
+
+  static Algebra union(List<Algebra> inputs) {
+    List<Algebra> flat = new ArrayList<>();
+    for (Algebra input : inputs) {
+      flat.addAll(input instanceof Algebra.Union(List<Algebra> nested) ? nested : List.of(input));
+    }
+    return flat.size() == 1 ? flat.getFirst() : new Algebra.Union(flat);
+  }
+
+  /** The named variables that a pattern can bind. */
+  static List<Var> inScope(Element element) {
+    return PatternVars.vars(element).stream().filter(variable -> Var.isNamedVar(variable)).toList();
+  }
+
+  Algebra translate(Element element) {
+    Paths paths = new Paths(names);
+    return switch (element) {
+      case ElementGroup group -> {
+        Expressions filters = new Expressions(names);
+        List<Expression> conditions = conditions(group, filters);
+        yield filters.filter(unfiltered(group), conditions);
+      }
+      case ElementPathBlock block ->
+          join(block.getPattern().getList().stream().map(paths::translate).toList());
+      case ElementTriplesBlock block ->
+          join(block.getPattern().getList().stream().map(paths::triple).toList());
+      case ElementUnion union -> union(union.getElements().stream().map(this::translate).toList());
+      case ElementNamedGraph graph ->
+          new Algebra.Graph(names.operand(graph.getGraphNameNode()), translate(graph.getElement()));
+      case ElementData data -> values(data.getVars(), data.getRows());
+      case ElementSubQuery subquery -> {
+        List<Var> projected = Modifiers.projected(subquery.getQuery());
+        yield Modifiers.translate(subquery.getQuery(), projected, names.inner(projected));
+      }
+      case ElementService service -> service(service);
+      default ->
+          throw new HindsightException(ErrorCode.UNSUPPORTED, "not part of SPARQL 1.1: " + element);
+    };
+  }
+
+  private static List<Expression> conditions(ElementGroup group, Expressions expressions) {
+    List<Expression> conditions = new ArrayList<>();
+    for (Element element : group.getElements()) {
+      if (element instanceof ElementFilter filter) {
+        conditions.addAll(expressions.conjuncts(filter.getExpr()));
+      }
+    }
+    return conditions;
+  }
+
+  private Algebra unfiltered(ElementGroup group) {
+    List<Algebra> joined = new ArrayList<>();
+    Expressions binds = new Expressions(names);
+    for (Element element : group.getElements()) {
+      switch (element) {
+        case ElementFilter _ -> {}
+        case ElementOptional optional ->
+            wrap(joined, left -> optional(left, optional.getOptionalElement()));
+        case ElementMinus minus ->
+            wrap(joined, left -> new Algebra.Minus(left, translate(minus.getMinusElement())));
+        case ElementBind bind ->
+            wrap(joined, left -> binds.extend(left, bind.getVar(), bind.getExpr()));
+        default -> joined.add(translate(element));
+      }
+    }
+    return join(joined);
+  }
+
+  private static void wrap(List<Algebra> joined, UnaryOperator<Algebra> operator) {
+    Algebra wrapped = operator.apply(join(joined));
+    joined.clear();
+    joined.add(wrapped);
+  }
+
+  /** Only the filters of the OPTIONAL's own group see the left side, not those of nested groups. */
+  private Algebra optional(Algebra left, Element right) {
+    if (!(right instanceof ElementGroup group)) {
+      return new Algebra.LeftJoin(left, translate(right), List.of());
+    }
+    Expressions filters = new Expressions(names);
+    List<Expression> conditions = conditions(group, filters);
+    return new Algebra.LeftJoin(left, filters.prepare(unfiltered(group)), conditions);
+  }
+
+  /**
+   * A long block is padded to a power of two with copies of its last row. A hidden column numbers
+   * the rows, and a filter drops those past the real count, which is a parameter.
+   */
+  Algebra values(List<Var> variables, List<Binding> rows) {
+    boolean padded = rows.size() > MAX_EXACT_ROWS;
+    List<Integer> slots = new ArrayList<>(names.slots(variables));
+    if (new HashSet<>(slots).size() < slots.size()) {
+      throw new HindsightException(ErrorCode.QUERY_SYNTAX, "VALUES lists a variable twice");
+    }
+    List<List<Operand>> table = new ArrayList<>();
+    int length = padded ? 2 * Integer.highestOneBit(rows.size() - 1) : rows.size();
+    for (int i = 0; i < length; i++) {
+      Binding binding = rows.get(Math.min(i, rows.size() - 1));
+      List<Operand> row = new ArrayList<>();
+      for (Var variable : variables) {
+        Node cell = binding.get(variable);
+        if (cell == null) {
+          row.add(names.variable(variable));
+        } else {
+          row.add(padded ? names.ownParameter(Nodes.term(cell)) : names.operand(cell));
+        }
+      }
+      if (padded) {
+        row.add(new Operand.Constant(Term.integer(i)));
+      }
+      table.add(row);
+    }
+    if (!padded) {
+      return new Algebra.Values(slots, table);
+    }
+    slots.add(names.freshSlot());
+    Operand count = names.ownParameter(Term.integer(rows.size()));
+    Expression real =
+        new Expression.Call("<", List.of(new Operand.Variable(slots.getLast()), count));
+    return new Algebra.Filter(new Algebra.Values(slots, table), List.of(real));
+  }
+
+  private Algebra service(ElementService service) {
+    Query remote = new Query();
+    remote.setQuerySelectType();
+    remote.setQueryResultStar(true);
+    remote.setQueryPattern(service.getElement());
+    Map<String, Integer> variables = new TreeMap<>();
+    for (Var variable : inScope(service.getElement())) {
+      variables.put(variable.getVarName(), names.slot(variable));
+    }
+    return new Algebra.Service(
+        names.operand(service.getServiceNode()),
+        remote.serialize(org.apache.jena.query.Syntax.syntaxSPARQL_11),
+        variables,
+        service.getSilent());
+  }
+}

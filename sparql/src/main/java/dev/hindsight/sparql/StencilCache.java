@@ -1,0 +1,122 @@
+package dev.hindsight.sparql;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.jena.query.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses a recurring query without Jena, in two look-ups.
+ *
+ * <p>The first finds which holes of the query's {@link Skeleton} are open, that is, become
+ * parameters. It is learned by parsing the skeleton with a different marker in every hole. The
+ * second finds the {@link Stencil} for the text of the other holes (predicates, limits) and for the
+ * pattern of equalities among the open ones. It is learned by parsing with markers in the open
+ * holes alone. The parser thus decides every role, and this class knows no grammar.
+ */
+final class StencilCache {
+  private static final int MAX_WEIGHT_BYTES = 16 << 20;
+  private static final int MAX_FIXED_LENGTH = 64 << 10;
+
+  private final Cache<String, Roles> roles = cache((outline, _) -> 256 + 4 * outline.length());
+  private final Cache<Variant, Stencil> stencils =
+      cache((variant, _) -> 2048 + 16 * (variant.outline.length() + variant.fixed.length()));
+
+  private record Roles(String outline, BitSet open, Map<String, String> prefixes) {}
+
+  private record Variant(String outline, String fixed) {}
+
+  private static <K, V> Cache<K, V> cache(
+      com.github.benmanes.caffeine.cache.Weigher<K, V> weigher) {
+    // Upkeep runs on the caller, so that no other thread is woken.
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(MAX_WEIGHT_BYTES)
+        .weigher(weigher)
+        .build();
+  }
+
+  /** What the full parser would give, or null if it must be asked. It also reports any error. */
+  @Nullable ParsedQuery parse(String text, String base) {
+    Skeleton skeleton = Skeleton.of(text, base);
+    try {
+      return skeleton == null ? null : parse(skeleton, base);
+    } catch (HindsightException atAnotherLineOrColumn) {
+      return null;
+    }
+  }
+
+  private @Nullable ParsedQuery parse(Skeleton skeleton, String base) {
+    Roles known = roles.getIfPresent(skeleton.outline());
+    if (known == null) {
+      known = Queries.withinStack(() -> learnRoles(skeleton, base));
+      roles.put(known.outline, known);
+    }
+    Term[] terms = new Term[skeleton.holes().size()];
+    int[] firstEqual = new int[terms.length];
+    Map<Term, Integer> seen = new HashMap<>();
+    StringBuilder fixed = new StringBuilder(256);
+    for (int hole = 0; hole < terms.length; hole++) {
+      if (known.open.get(hole)) {
+        Term term = skeleton.term(hole, known.prefixes);
+        if (term == null) {
+          return null;
+        }
+        terms[hole] = term;
+        firstEqual[hole] = Objects.requireNonNullElse(seen.putIfAbsent(term, hole), hole);
+        fixed.append(firstEqual[hole]);
+      } else {
+        fixed.append(skeleton.written(hole));
+      }
+      fixed.append('\n');
+    }
+    if (fixed.length() > MAX_FIXED_LENGTH) {
+      return null;
+    }
+    Variant variant = new Variant(known.outline, fixed.toString());
+    Stencil stencil = stencils.getIfPresent(variant);
+    if (stencil == null) {
+      stencil = learnStencil(skeleton, base, known.open, firstEqual);
+      if (stencil == null) {
+        return null;
+      }
+      stencils.put(variant, stencil);
+    }
+    return stencil.fill(terms);
+  }
+
+  private static Roles learnRoles(Skeleton skeleton, String base) {
+    Query query = JenaParser.parse(skeleton.filled(skeleton::writtenMarker), base);
+    Set<Term> replaceable = Stencil.replaceable(Translator.translate(query));
+    BitSet open = new BitSet();
+    for (int hole = 0; hole < skeleton.holes().size(); hole++) {
+      open.set(hole, replaceable.contains(skeleton.marker(hole)));
+    }
+    return new Roles(
+        skeleton.outline(), open, Map.copyOf(query.getPrefixMapping().getNsPrefixMap()));
+  }
+
+  private static @Nullable Stencil learnStencil(
+      Skeleton skeleton, String base, BitSet open, int[] firstEqual) {
+    Map<Term, Integer> holeOfMarker = new HashMap<>();
+    for (int hole : open.stream().toArray()) {
+      // Equal constants share a marker, which must be the same kind of token at each place.
+      if (skeleton.holes().get(hole).token() != skeleton.holes().get(firstEqual[hole]).token()) {
+        return null;
+      }
+      holeOfMarker.put(skeleton.marker(firstEqual[hole]), firstEqual[hole]);
+    }
+    String marked =
+        skeleton.filled(
+            hole ->
+                open.get(hole) ? skeleton.writtenMarker(firstEqual[hole]) : skeleton.written(hole));
+    return new Stencil(Queries.parseInFull(marked, base), holeOfMarker);
+  }
+}

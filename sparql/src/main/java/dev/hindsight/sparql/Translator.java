@@ -1,0 +1,80 @@
+package dev.hindsight.sparql;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Term;
+import dev.hindsight.rdf.Nodes;
+import dev.hindsight.sparql.ParsedQuery.Form;
+import dev.hindsight.sparql.ParsedQuery.Place;
+import dev.hindsight.sparql.ParsedQuery.TemplateTriple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.Triple;
+import org.apache.jena.query.Query;
+import org.apache.jena.sparql.core.Var;
+
+/**
+ * From Jena's syntax tree to a parsed query. It only ever compares a lifted constant with others
+ * for equality, which is what lets {@link Stencil} reuse its result for other constants.
+ */
+final class Translator {
+  private final List<Var> outputs = new ArrayList<>();
+  private final Map<Node, Place> blanks = new HashMap<>();
+
+  private Translator() {}
+
+  static ParsedQuery translate(Query query) {
+    return new Translator().query(query);
+  }
+
+  private ParsedQuery query(Query query) {
+    Form form = Form.valueOf(query.queryType().name());
+    List<TemplateTriple> template = new ArrayList<>();
+    if (form == Form.CONSTRUCT) {
+      for (Triple triple : query.getConstructTemplate().getTriples()) {
+        template.add(
+            new TemplateTriple(
+                place(triple.getSubject()),
+                place(triple.getPredicate()),
+                place(triple.getObject())));
+      }
+    } else if (form != Form.ASK) {
+      outputs.addAll(Modifiers.projected(query));
+    }
+    Names names = new Names();
+    Algebra root = Modifiers.translate(query, outputs, names);
+    Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
+    List<Node> described = Objects.requireNonNullElse(query.getResultURIs(), List.of());
+    return new ParsedQuery(
+        canonical.shape(),
+        canonical.parameters(),
+        form,
+        outputs.stream().map(Var::getVarName).toList(),
+        List.copyOf(template),
+        described.stream().map(Nodes::term).toList(),
+        query.hasDatasetDescription()
+            ? new Dataset(graphs(query.getGraphURIs()), graphs(query.getNamedGraphURIs()))
+            : Dataset.EVERYTHING);
+  }
+
+  private Place place(Node node) {
+    if (Var.isNamedVar(node)) {
+      if (!outputs.contains(Var.alloc(node))) {
+        outputs.add(Var.alloc(node));
+      }
+      return new Place.Output(outputs.indexOf(Var.alloc(node)));
+    }
+    if (node.isBlank() || node.isVariable()) {
+      return blanks.computeIfAbsent(node, _ -> new Place.Fresh(blanks.size()));
+    }
+    return new Place.Fixed(Nodes.term(node));
+  }
+
+  private static List<Term> graphs(List<String> iris) {
+    return iris.stream().distinct().map(Term::iri).toList();
+  }
+}
