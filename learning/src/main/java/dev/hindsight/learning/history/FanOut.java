@@ -18,7 +18,7 @@ public record FanOut(long key, long signature, double runs, double actual, doubl
 
   /** What to multiply the catalog's fan-out by. */
   public double ratio() {
-    return (actual + UNSEEN_ROWS) / (expected + UNSEEN_ROWS);
+    return actual >= UNSEEN_ROWS ? actual / expected : Math.min(1, UNSEEN_ROWS / expected);
   }
 
   /** Adds newer runs, and lets the oldest fade. */
