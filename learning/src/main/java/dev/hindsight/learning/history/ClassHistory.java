@@ -29,6 +29,12 @@ public final class ClassHistory {
     }
   }
 
+  /** For when the data has changed: what runs cost is void, and a new run outweighs all the old. */
+  public void fade() {
+    plans.clear();
+    steps.replaceAll((_, step) -> step.faded());
+  }
+
   public Runs runsOf(String plan) {
     return plans.getOrDefault(plan, Runs.NONE);
   }

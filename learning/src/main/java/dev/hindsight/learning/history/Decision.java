@@ -3,7 +3,6 @@ package dev.hindsight.learning.history;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A change of plan for one class of a shape. The highest number holds, whoever made it.
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param plan the plan's id, or empty for a return to the baseline
  * @param choices the plan itself, encoded
  * @param work the mean work of a run in the trials that chose it
- * @param baselineWork the least that the baseline is known to need for the same runs
  * @param timeMillis for people only: no order depends on it
  */
 public record Decision(
@@ -21,7 +19,6 @@ public record Decision(
     String plan,
     byte[] choices,
     double work,
-    double baselineWork,
     long timeMillis,
     String reason) {
 
@@ -33,13 +30,9 @@ public record Decision(
     return plan.isEmpty();
   }
 
-  public boolean supersedes(@Nullable Decision other) {
-    return other == null || ORDER.compare(this, other) > 0;
-  }
-
   public void write(Encoder out) {
     out.string(shape).number(shapeClass).number(number).string(plan).bytes(choices);
-    out.real(work).real(baselineWork).number(timeMillis).string(reason);
+    out.real(work).number(timeMillis).string(reason);
   }
 
   public static Decision read(Decoder in) {
@@ -49,7 +42,6 @@ public record Decision(
         in.number(),
         in.string(),
         in.bytes(),
-        in.real(),
         in.real(),
         in.number(),
         in.string());

@@ -18,7 +18,7 @@ public record FanOut(long key, long signature, double runs, double actual, doubl
 
   /** What to multiply the catalog's fan-out by. */
   public double ratio() {
-    return actual >= UNSEEN_ROWS ? actual / expected : Math.min(1, UNSEEN_ROWS / expected);
+    return actual > 0 ? actual / expected : Math.min(1, UNSEEN_ROWS / expected);
   }
 
   /** Adds newer runs, and lets the oldest fade. */
@@ -30,6 +30,11 @@ public record FanOut(long key, long signature, double runs, double actual, doubl
         runs * kept + newer.runs,
         actual * kept + newer.actual,
         expected * kept + newer.expected);
+  }
+
+  FanOut faded() {
+    double kept = 0.5 / Math.max(0.5, runs);
+    return new FanOut(key, signature, runs * kept, ratio() * expected * kept, expected * kept);
   }
 
   void write(Encoder out) {
