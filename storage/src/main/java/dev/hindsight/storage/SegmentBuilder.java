@@ -2,14 +2,23 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns the quads of one shard into segment files, in bounded memory. For one thread at a time. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SegmentBuilder {
   /** The files, which belong to the caller, and what they hold. There are none for no quads. */
   public record Built(List<Path> files, LoadStatistics statistics) {}
+
+  private final Path directory;
+  private final long memoryBytes;
+  private final List<Path> files = new ArrayList<>();
+  private LoadStatistics statistics = LoadStatistics.EMPTY;
+  private QuadBuffer buffer = new QuadBuffer();
 
   /**
    * @param directory gets the files, under unique names; the caller removes them, after a failure
@@ -17,19 +26,43 @@ public final class SegmentBuilder {
    * @param memoryBytes roughly the most heap to use: 64 MiB holds about half a million quads
    */
   public SegmentBuilder(Path directory, long memoryBytes) {
-    throw new UnsupportedOperationException();
+    this.directory = directory;
+    this.memoryBytes = memoryBytes;
   }
 
   /** Copies a quad of encoded terms. When memory is full, this call writes a segment. */
   public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
-    throw new UnsupportedOperationException();
+    buffer.add(subject, predicate, object, graph, false);
+    if (buffer.isFull(memoryBytes)) {
+      spill();
+    }
   }
 
   public void add(Quad quad) {
-    throw new UnsupportedOperationException();
+    add(
+        new Slice().set(quad.subject()),
+        new Slice().set(quad.predicate()),
+        new Slice().set(quad.object()),
+        new Slice().set(quad.graph()));
   }
 
   public Built finish() {
-    throw new UnsupportedOperationException();
+    if (!buffer.isEmpty()) {
+      spill();
+    }
+    return new Built(List.copyOf(files), statistics);
+  }
+
+  private void spill() {
+    SortedQuads sorted = new SortedQuads(buffer);
+    buffer = new QuadBuffer();
+    try {
+      Files.createDirectories(directory);
+      Built built = sorted.build(directory);
+      files.addAll(built.files);
+      statistics = statistics.plus(built.statistics);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

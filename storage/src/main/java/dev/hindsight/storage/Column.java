@@ -1,0 +1,134 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Numbers below 2^56 with random access. Each block of 128 is bit-packed as differences from its
+ * minimum, so sorted or clustered numbers are small and equal ones take no bits. Blocks may lie
+ * anywhere in the file. A table has two longs for each: the minimum, and {@code position << 6 |
+ * width}.
+ */
+final class Column {
+  private static final int BLOCK_BITS = 7;
+  private static final int BLOCK = 1 << BLOCK_BITS;
+  private static final int WIDTH_BITS = 6;
+
+  private final MemorySegment file;
+  private final long table;
+
+  Column(MemorySegment file, Decoder metadata) {
+    this.file = file;
+    this.table = metadata.number();
+  }
+
+  long getLong(int index) {
+    long entry = entryOf(index);
+    long place = file.get(StoredFile.LONG, entry + Long.BYTES);
+    return file.get(StoredFile.LONG, entry) + unpack(place, index);
+  }
+
+  int get(int index) {
+    return (int) getLong(index);
+  }
+
+  void read(int index, int[] into, int from, int to) {
+    int at = from;
+    while (at < to) {
+      long entry = entryOf(index + at - from);
+      int minimum = (int) file.get(StoredFile.LONG, entry);
+      long place = file.get(StoredFile.LONG, entry + Long.BYTES);
+      int end = Math.min(to, at + BLOCK - ((index + at - from) & (BLOCK - 1)));
+      for (; at < end; at++) {
+        into[at] = minimum + (int) unpack(place, index + at - from);
+      }
+    }
+  }
+
+  /** In a sorted range, the first index whose number is not below the target, or its end. */
+  int lowerBound(int from, int to, int target) {
+    int low = from;
+    int high = to;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (get(middle) < target) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long entryOf(int index) {
+    return table + 2L * Long.BYTES * (index >>> BLOCK_BITS);
+  }
+
+  private long unpack(long place, int index) {
+    int width = (int) place & ((1 << WIDTH_BITS) - 1);
+    int bit = (index & (BLOCK - 1)) * width;
+    long word = file.get(StoredFile.LONG, (place >>> WIDTH_BITS) + (bit >>> 3));
+    return (word >>> (bit & 7)) & ((1L << width) - 1);
+  }
+
+  /** Writes each block as it fills, so many columns can stream into one file at once. */
+  static final class Writer {
+    private final StoredFile.Output output;
+    private final Encoder table = new Encoder();
+    private final long[] block = new long[BLOCK];
+    private int size;
+
+    Writer(StoredFile.Output output) {
+      this.output = output;
+    }
+
+    int size() {
+      return size;
+    }
+
+    void add(long value) throws IOException {
+      block[size & (BLOCK - 1)] = value;
+      size = Math.incrementExact(size);
+      if ((size & (BLOCK - 1)) == 0) {
+        pack(BLOCK);
+      }
+    }
+
+    void finish(Encoder metadata) throws IOException {
+      if ((size & (BLOCK - 1)) != 0) {
+        pack(size & (BLOCK - 1));
+      }
+      metadata.number(output.position());
+      output.buffer().raw(table.array(), 0, table.size());
+    }
+
+    private void pack(int count) throws IOException {
+      long minimum = Long.MAX_VALUE;
+      long maximum = 0;
+      for (int i = 0; i < count; i++) {
+        minimum = Math.min(minimum, block[i]);
+        maximum = Math.max(maximum, block[i]);
+      }
+      int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+      table.fixed(minimum).fixed(output.position() << WIDTH_BITS | width);
+      Encoder out = output.buffer();
+      long word = 0;
+      int used = 0;
+      for (int i = 0; i < count; i++) {
+        long difference = block[i] - minimum;
+        word |= difference << used;
+        used += width;
+        if (used >= Long.SIZE) {
+          out.fixed(word);
+          used -= Long.SIZE;
+          word = difference >>> (width - used);
+        }
+      }
+      if (used > 0) {
+        out.fixed(word);
+      }
+    }
+  }
+}

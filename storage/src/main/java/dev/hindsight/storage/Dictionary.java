@@ -1,0 +1,158 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
+/**
+ * A segment's terms in byte order, numbered from 1.
+ *
+ * <p>A block of 16 terms is: a byte giving the width of an offset; for each term, a byte saying how
+ * much it shares with the block's first term, and the offset at which its own text ends; then the
+ * texts. So a term is two copies, whatever its place in the block. The other way round is a table
+ * with linear probing, whose slots are {@code ordinal << 6 | six bits of the hash}.
+ */
+final class Dictionary {
+  private static final int BLOCK = 16;
+  private static final int MAX_SHARED = 255;
+  private static final int MARK_BITS = 6;
+  private static final int MARK_MASK = (1 << MARK_BITS) - 1;
+
+  private final MemorySegment file;
+  private final int size;
+  private final int slotCount;
+  private final Column blocks;
+  private final Column slots;
+
+  Dictionary(MemorySegment file, Decoder metadata) {
+    this.file = file;
+    size = metadata.natural();
+    slotCount = slotsFor(size);
+    blocks = new Column(file, metadata);
+    slots = new Column(file, metadata);
+  }
+
+  private static int slotsFor(int terms) {
+    return Math.toIntExact(terms * 10L / 7 + 1);
+  }
+
+  /** Uses the low bits of the hash, because the high ones choose the shard. */
+  private static int firstSlot(long hash, int slotCount) {
+    return (int) (((hash & 0xFFFF_FFFFL) * slotCount) >>> Integer.SIZE);
+  }
+
+  private static int mark(long hash) {
+    return (int) (hash >>> Integer.SIZE) & MARK_MASK;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** A term's ordinal, or 0. The scratch slice is overwritten. */
+  int find(long hash, byte[] array, int offset, int length, Slice scratch) {
+    int mark = mark(hash);
+    int slot = firstSlot(hash, slotCount);
+    for (long entry = slots.getLong(slot); entry != 0; entry = slots.getLong(slot)) {
+      if ((entry & MARK_MASK) == mark) {
+        int ordinal = (int) (entry >>> MARK_BITS);
+        read(ordinal, scratch);
+        if (Arrays.equals(scratch.array(), 0, scratch.length(), array, offset, offset + length)) {
+          return ordinal;
+        }
+      }
+      slot = slot + 1 == slotCount ? 0 : slot + 1;
+    }
+    return 0;
+  }
+
+  void read(int ordinal, Slice into) {
+    int index = (ordinal - 1) & (BLOCK - 1);
+    long block = blocks.getLong((ordinal - 1) / BLOCK);
+    int stride = 1 + file.get(ValueLayout.JAVA_BYTE, block);
+    long mask = (1L << (Byte.SIZE * (stride - 1))) - 1;
+    long at = block + 1 + (long) index * stride;
+    long entry = file.get(StoredFile.LONG, at);
+    int shared = (int) entry & MAX_SHARED;
+    long start = index == 0 ? 0 : file.get(StoredFile.LONG, at - stride + 1) & mask;
+    int own = (int) (((entry >>> Byte.SIZE) & mask) - start);
+    long text = block + 1 + (long) BLOCK * stride;
+    byte[] term = into.reserve(shared + own);
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, text, term, 0, shared);
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, text + start, term, shared, own);
+  }
+
+  /** Takes a known number of terms, in order. */
+  static final class Writer {
+    private final StoredFile.Output output;
+    private final Column.Writer blocks;
+    private final int[] ordinals;
+    private final byte[] marks;
+    private final Encoder text = new Encoder();
+    private final int[] shared = new int[BLOCK];
+    private final int[] ends = new int[BLOCK];
+    private int size;
+
+    Writer(StoredFile.Output output, int terms) {
+      this.output = output;
+      blocks = new Column.Writer(output);
+      ordinals = new int[slotsFor(terms)];
+      marks = new byte[ordinals.length];
+    }
+
+    void add(Slice term, long hash) throws IOException {
+      int index = size++ & (BLOCK - 1);
+      int common = 0;
+      if (index > 0) {
+        int head = Math.min(ends[0], MAX_SHARED);
+        common = Arrays.mismatch(text.array(), 0, head, term.array(), term.offset(), term.end());
+        common = common < 0 ? head : common;
+      }
+      text.raw(term.array(), term.offset() + common, term.length() - common);
+      shared[index] = common;
+      ends[index] = text.size();
+      if (index == BLOCK - 1) {
+        writeBlock();
+      }
+      int slot = firstSlot(hash, ordinals.length);
+      while (ordinals[slot] != 0) {
+        slot = slot + 1 == ordinals.length ? 0 : slot + 1;
+      }
+      ordinals[slot] = size;
+      marks[slot] = (byte) mark(hash);
+    }
+
+    void finish(Encoder metadata) throws IOException {
+      if (size % BLOCK != 0) {
+        writeBlock();
+      }
+      blocks.finish(metadata.number(size));
+      Column.Writer slots = new Column.Writer(output);
+      for (int slot = 0; slot < ordinals.length; slot++) {
+        slots.add((long) ordinals[slot] << MARK_BITS | marks[slot]);
+      }
+      slots.finish(metadata);
+    }
+
+    private void writeBlock() throws IOException {
+      int width = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(text.size()), Byte.SIZE);
+      byte[] header = new byte[1 + BLOCK * (1 + width)];
+      int at = 0;
+      header[at++] = (byte) width;
+      for (int i = 0; i < BLOCK; i++) {
+        header[at++] = (byte) shared[i];
+        for (int part = 0; part < width; part++) {
+          header[at++] = (byte) (ends[i] >>> (Byte.SIZE * part));
+        }
+      }
+      long position = output.position();
+      output.buffer().raw(header, 0, header.length).raw(text.array(), 0, text.size());
+      blocks.add(position);
+      text.clear();
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/**
+ * The manifest and its segments, which are always the bottom of the current stack. Its lock orders
+ * every change to them, and is held across disk writes, so applying and reading never take it.
+ */
+final class DurableState {
+  /** Which segments to check: all, those modified since their last check, or also stale ones. */
+  enum Check {
+    ALL,
+    TOUCHED,
+    DUE
+  }
+
+  private final Path directory;
+  private final Timeline timeline;
+  private final Object flushing = new Object();
+  private volatile List<Segment> segments;
+  private volatile long version;
+
+  DurableState(Path directory, Timeline timeline, List<Segment> segments) {
+    this.directory = directory;
+    this.timeline = timeline;
+    this.segments = List.copyOf(segments);
+    this.version = timeline.applied();
+  }
+
+  long version() {
+    return version;
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  /**
+   * Makes all sealed layers durable together, since one change may span several.
+   *
+   * @param sealedAt a version at which the delta was empty, or 0
+   */
+  void flush(long sealedAt) throws IOException {
+    synchronized (flushing) {
+      Generation generation;
+      int durable;
+      synchronized (this) {
+        generation = timeline.hold(Long.MAX_VALUE);
+        durable = segments.size();
+      }
+      List<Segment> written = new ArrayList<>();
+      try {
+        Stack stack = generation.sealed;
+        List<Layer> pending = stack.list().subList(durable, stack.layers.length);
+        for (int level = durable; level < stack.layers.length; level++) {
+          if (stack.layers[level] instanceof Segment segment) {
+            segment.retain();
+            written.add(segment);
+          } else {
+            written.addAll(write(new SortedQuads(survivors(stack, level))));
+          }
+        }
+        long reached = Math.max(sealedAt, generation.sealedVersion);
+        if (reached > version) {
+          append(reached, pending, written);
+        }
+      } finally {
+        written.forEach(Segment::release);
+        generation.release();
+      }
+    }
+  }
+
+  /** A delta's rows and clears, without those that hide nothing. */
+  private static QuadBuffer survivors(Stack stack, int level) {
+    Layer layer = stack.layers[level];
+    QuadBuffer buffer = new QuadBuffer();
+    Slice subject = new Slice();
+    Slice predicate = new Slice();
+    Slice object = new Slice();
+    Slice graph = new Slice();
+    for (int term = 1; layer.hasClears() && term <= layer.termCount(); term++) {
+      if (layer.clears(term) && stack.mayHaveRowsBelow(level, stack.links[level].id(term))) {
+        layer.read(term, graph);
+        buffer.clear(graph);
+      }
+    }
+    Layer.Rows rows = layer.rows();
+    rows.seek(0, 0, 0);
+    while (rows.advance()) {
+      if (!rows.deleted || stack.holdsBelow(level, level, rows)) {
+        layer.read(rows.subject, subject);
+        layer.read(rows.predicate, predicate);
+        layer.read(rows.object, object);
+        layer.read(rows.graph, graph);
+        buffer.add(subject, predicate, object, graph, rows.deleted);
+      }
+    }
+    return buffer;
+  }
+
+  /** Merges a run of durable segments that nobody else is merging. */
+  void merge(List<Segment> inputs, LongPredicate subjects, Runnable checkCancelled)
+      throws IOException {
+    Generation generation = timeline.hold(Long.MAX_VALUE);
+    List<Segment> written = new ArrayList<>();
+    try {
+      int from = generation.sealed.list().indexOf(inputs.getFirst());
+      // Damage must not come out under a fresh checksum: check before reading, and again after.
+      verify(inputs, Check.ALL);
+      written.addAll(
+          write(
+              new Merge(generation.sealed, from, from + inputs.size(), subjects, checkCancelled)));
+      verify(inputs, Check.ALL);
+      replace(inputs, written);
+    } finally {
+      written.forEach(Segment::release);
+      generation.release();
+    }
+  }
+
+  /** One open segment, or none for no content. */
+  private List<Segment> write(SegmentWriter.Content content) throws IOException {
+    return content.termCount() == 0
+        ? List.of()
+        : List.of(Segment.open(SegmentWriter.write(directory, content), false));
+  }
+
+  private synchronized void append(long reached, List<Layer> pending, List<Segment> written)
+      throws IOException {
+    publish(reached, Stream.concat(segments.stream(), written.stream()).toList(), pending, written);
+  }
+
+  private synchronized void replace(List<Segment> inputs, List<Segment> written)
+      throws IOException {
+    List<Segment> next = new ArrayList<>(segments);
+    int from = next.indexOf(inputs.getFirst());
+    next.subList(from, from + inputs.size()).clear();
+    next.addAll(from, written);
+    publish(version, next, inputs, written);
+    for (Segment input : inputs) {
+      Files.delete(input.path);
+    }
+  }
+
+  private void publish(
+      long reached, List<Segment> next, List<? extends Layer> old, List<Segment> written)
+      throws IOException {
+    // Deletions are dropped on the word of the segments below, so those must be sound too.
+    verify(segments, Check.TOUCHED);
+    Manifest.of(reached, next).publish(directory);
+    if (!old.isEmpty()) {
+      timeline.replace(old, written);
+    }
+    segments = List.copyOf(next);
+    version = reached;
+  }
+
+  /** Checks the manifest, and some of the segments. */
+  void verify(Check check) throws IOException {
+    Manifest.read(directory.resolve(Manifest.NAME));
+    verify(segments, check);
+  }
+
+  private void verify(List<Segment> some, Check check) throws IOException {
+    for (Segment segment : some) {
+      try {
+        if (check == Check.ALL
+            || (check == Check.DUE && segment.isStale())
+            || segment.wasTouched()) {
+          segment.verify();
+        }
+      } catch (IOException | HindsightException failure) {
+        // A merge may have removed the file meanwhile.
+        if (segments.contains(segment)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  synchronized Checkpoint checkpoint() throws IOException {
+    return LinkedCheckpoint.of(directory, version, segments);
+  }
+}

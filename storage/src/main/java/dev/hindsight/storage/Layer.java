@@ -1,0 +1,57 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+
+/**
+ * An unchanging set of inserted quads, deleted quads and cleared graphs. A layer numbers its own
+ * terms from 1, and mentions a quad at most once. Its clears act only on the layers below it.
+ */
+interface Layer {
+  enum Mention {
+    NONE,
+    INSERTED,
+    DELETED
+  }
+
+  int termCount();
+
+  /** A term's ordinal, or 0. The scratch slice may be overwritten. */
+  int find(long hash, byte[] array, int offset, int length, Slice scratch);
+
+  void read(int ordinal, Slice into);
+
+  Mention mention(int subject, int predicate, int object, int graph);
+
+  boolean hasClears();
+
+  boolean clears(int graph);
+
+  /** False only if no row is in the graph. */
+  boolean mayHaveRowsIn(int graph);
+
+  Rows rows();
+
+  /** A reusable cursor on a layer's rows, in its own ordinals. */
+  abstract class Rows {
+    int subject;
+    int predicate;
+    int object;
+    int graph;
+    boolean deleted;
+
+    /** Starts before the rows of a pattern in which 0 is any term, and says if there are some. */
+    abstract boolean seek(int subject, int predicate, int object);
+
+    /** Loads the next row into the fields. */
+    abstract boolean advance();
+
+    /** Passes over the remaining rows, and counts them. */
+    long skipAll() {
+      long count = 0;
+      while (advance()) {
+        count++;
+      }
+      return count;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates between a layer's ordinals and the ids of its {@link Stack}. A term's id is its
+ * ordinal in the lowest layer that has it, plus that layer's base. The link of a growing delta is
+ * extended by one thread; readers may see some of the newer terms, which none of their rows use.
+ */
+final class Link {
+  /** The number of terms in all lower layers. */
+  final int base;
+
+  private final int capacity;
+
+  /** By ordinal. Empty when the base is 0, because ids are then ordinals. */
+  private final int[] ids;
+
+  /** The ordinals of terms that lower layers have too, hashed by id. */
+  private final int[] shared;
+
+  private int linked;
+
+  /**
+   * @param capacity the most terms that the layer will ever have
+   */
+  Link(Stack below, Layer layer, int capacity) {
+    this.base = below.idCount();
+    this.capacity = capacity;
+    if ((long) base + capacity >= Integer.MAX_VALUE) {
+      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "a shard has over 2 billion terms");
+    }
+    ids = new int[base == 0 ? 0 : capacity + 1];
+    int most = base == 0 ? 0 : resolve(below, layer) + capacity - layer.termCount();
+    shared = new int[2 * Integer.highestOneBit(most + most / 2 + 1)];
+    index(layer);
+  }
+
+  /** Takes in the terms that a delta has gained. */
+  void extend(Stack below, Layer layer) {
+    if (base != 0) {
+      resolve(below, layer);
+      index(layer);
+    }
+  }
+
+  int id(int ordinal) {
+    return base == 0 ? ordinal : ids[ordinal];
+  }
+
+  /** The ordinal of a term, or 0 if the layer lacks it. */
+  int ordinal(int id) {
+    if (id > base) {
+      return id - base <= capacity ? id - base : 0;
+    }
+    for (int bucket = firstBucket(id); ; bucket = (bucket + 1) & (shared.length - 1)) {
+      int ordinal = shared[bucket];
+      if (ordinal == 0 || ids[ordinal] == id) {
+        return ordinal;
+      }
+    }
+  }
+
+  /** Turns part of a column of ordinals into ids. */
+  void translate(int @Nullable [] column, int from, int to) {
+    if (column != null && base != 0) {
+      for (int i = from; i < to; i++) {
+        column[i] = ids[column[i]];
+      }
+    }
+  }
+
+  private int resolve(Stack below, Layer layer) {
+    Slice term = new Slice();
+    Slice scratch = new Slice();
+    int found = 0;
+    for (int ordinal = linked + 1; ordinal <= layer.termCount(); ordinal++) {
+      layer.read(ordinal, term);
+      int id = below.find(term.array(), term.offset(), term.length(), scratch);
+      ids[ordinal] = id == 0 ? base + ordinal : id;
+      found += id == 0 ? 0 : 1;
+    }
+    return found;
+  }
+
+  private void index(Layer layer) {
+    for (; base != 0 && linked < layer.termCount(); linked++) {
+      int id = ids[linked + 1];
+      if (id <= base) {
+        int bucket = firstBucket(id);
+        while (shared[bucket] != 0) {
+          bucket = (bucket + 1) & (shared.length - 1);
+        }
+        shared[bucket] = linked + 1;
+      }
+    }
+  }
+
+  private int firstBucket(int id) {
+    return (int) ((id * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE) & (shared.length - 1);
+  }
+}

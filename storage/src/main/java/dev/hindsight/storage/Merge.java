@@ -1,0 +1,269 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Neighbouring segments of a stack as one. Dictionaries are sorted, so merging them keeps each
+ * segment's rows in order, and the rows merge as streams. Memory goes with terms, not with rows.
+ * Overridden rows, deletions and clears that hide nothing, and unused terms are left out.
+ */
+final class Merge implements SegmentWriter.Content {
+  private static final int STEPS_PER_CHECK = 1 << 14;
+
+  private interface Visitor {
+    void visit(Source source) throws IOException;
+  }
+
+  /** One input, positioned first on a term and later on a row. */
+  private final class Source {
+    final Segment segment;
+    final int level;
+    final int[] merged;
+    final SegmentRows rows;
+    final Slice term = new Slice();
+    final BitSet clearedGraphs = new BitSet();
+    int ordinal;
+    long predicateAndKey;
+    long valueAndGraph;
+
+    Source(int level) {
+      this.level = level;
+      segment = (Segment) stack.layers[level];
+      merged = new int[segment.termCount() + 1];
+      rows = segment.rows();
+      for (int graph : segment.graphOrdinals) {
+        clearedGraphs.set(graph, stack.clears(level + 1, to, stack.links[level].id(graph)));
+      }
+    }
+
+    boolean nextTerm() {
+      if (++ordinal > segment.termCount()) {
+        return false;
+      }
+      segment.read(ordinal, term);
+      return true;
+    }
+
+    boolean nextRow(boolean backward) {
+      while (rows.advance()) {
+        if (!clearedGraphs.get(rows.graph) && keptSubjects.get(merged[rows.subject])) {
+          predicateAndKey = pair(rows.predicate, backward ? rows.object : rows.subject);
+          valueAndGraph = pair(backward ? rows.subject : rows.object, rows.graph);
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private long pair(int first, int second) {
+      return (long) merged[first] << Integer.SIZE | merged[second];
+    }
+  }
+
+  private final Stack stack;
+  private final int from;
+  private final int to;
+  private final Runnable checkCancelled;
+  private final List<Source> sources;
+  private final BitSet keptSubjects = new BitSet();
+  private final BitSet usedTerms = new BitSet();
+  private final List<Segment.Graph> graphs = new ArrayList<>();
+
+  /** Final ordinals, by ordinal in the union of the dictionaries. */
+  private final int[] ordinals;
+
+  /** The graphs that are kept, by ordinal in the union. */
+  private final int[] unionGraphs;
+
+  private int unionSize;
+  private long lastPredicateAndKey;
+  private long lastValueAndGraph;
+  private boolean hasDeletions;
+
+  /**
+   * @param subjects which subjects to keep, by hash; only a merge of all layers may drop some
+   * @param checkCancelled throws to abandon the merge
+   */
+  Merge(Stack stack, int from, int to, LongPredicate subjects, Runnable checkCancelled)
+      throws IOException {
+    this.stack = stack;
+    this.from = from;
+    this.to = to;
+    this.checkCancelled = checkCancelled;
+    sources = IntStream.range(from, to).mapToObj(Source::new).toList();
+    unite(subjects);
+    int[] allGraphs =
+        sources.stream()
+            .flatMapToInt(
+                it -> Arrays.stream(it.segment.graphOrdinals).map(graph -> it.merged[graph]))
+            .sorted()
+            .distinct()
+            .toArray();
+    long[] graphRows = markUsedTerms(allGraphs);
+    BitSet cleared = neededClears();
+    usedTerms.or(cleared);
+    ordinals = new int[unionSize + 1];
+    int count = 0;
+    for (int term = usedTerms.nextSetBit(0); term >= 0; term = usedTerms.nextSetBit(term + 1)) {
+      ordinals[term] = ++count;
+    }
+    int kept = 0;
+    for (int i = 0; i < allGraphs.length; i++) {
+      int graph = allGraphs[i];
+      if (graphRows[i] > 0 || cleared.get(graph)) {
+        graphs.add(new Segment.Graph(ordinals[graph], graphRows[i], cleared.get(graph)));
+        allGraphs[kept++] = graph;
+      }
+    }
+    unionGraphs = Arrays.copyOf(allGraphs, kept);
+  }
+
+  private void unite(LongPredicate subjects) throws IOException {
+    Slice last = new Slice();
+    forEachTerm(
+        source -> {
+          Slice term = source.term;
+          if (compare(last, term) != 0) {
+            System.arraycopy(term.array(), 0, last.reserve(term.length()), 0, term.length());
+            keptSubjects.set(++unionSize, subjects.test(term.hash()));
+          }
+          source.merged[source.ordinal] = unionSize;
+        });
+  }
+
+  /** Also counts the rows of each graph. */
+  private long[] markUsedTerms(int[] allGraphs) throws IOException {
+    long[] graphRows = new long[allGraphs.length];
+    forEachRow(
+        false,
+        source -> {
+          usedTerms.set((int) (source.predicateAndKey >>> Integer.SIZE));
+          usedTerms.set((int) source.predicateAndKey);
+          usedTerms.set((int) (source.valueAndGraph >>> Integer.SIZE));
+          usedTerms.set((int) source.valueAndGraph);
+          graphRows[Arrays.binarySearch(allGraphs, (int) source.valueAndGraph)]++;
+          hasDeletions |= source.rows.deleted;
+        });
+    return graphRows;
+  }
+
+  private BitSet neededClears() {
+    BitSet cleared = new BitSet();
+    for (Source source : sources) {
+      for (Segment.Graph graph : source.segment.graphs) {
+        if (graph.cleared()
+            && stack.mayHaveRowsBelow(from, stack.links[source.level].id(graph.ordinal()))) {
+          cleared.set(source.merged[graph.ordinal()]);
+        }
+      }
+    }
+    return cleared;
+  }
+
+  @Override
+  public int termCount() {
+    return usedTerms.cardinality();
+  }
+
+  @Override
+  public List<Segment.Graph> graphs() {
+    return graphs;
+  }
+
+  @Override
+  public boolean hasDeletions() {
+    return hasDeletions;
+  }
+
+  @Override
+  public void writeTerms(Dictionary.Writer terms) throws IOException {
+    int[] written = {0};
+    forEachTerm(
+        source -> {
+          if (ordinals[source.merged[source.ordinal]] > written[0]) {
+            written[0]++;
+            terms.add(source.term, source.term.hash());
+          }
+        });
+  }
+
+  @Override
+  public void writeRows(boolean backward, Adjacency.Writer rows) throws IOException {
+    forEachRow(
+        backward,
+        source ->
+            rows.add(
+                ordinals[(int) (source.predicateAndKey >>> Integer.SIZE)],
+                ordinals[(int) source.predicateAndKey],
+                ordinals[(int) (source.valueAndGraph >>> Integer.SIZE)],
+                Arrays.binarySearch(unionGraphs, (int) source.valueAndGraph) << 1
+                    | (source.rows.deleted ? 1 : 0)));
+  }
+
+  private static int compare(Slice left, Slice right) {
+    return Arrays.compareUnsigned(left.array(), 0, left.length(), right.array(), 0, right.length());
+  }
+
+  /** Visits the terms of all sources in order, with repeats. */
+  private void forEachTerm(Visitor visitor) throws IOException {
+    sources.forEach(source -> source.ordinal = 0);
+    interleave((left, right) -> compare(left.term, right.term), Source::nextTerm, visitor);
+  }
+
+  /** Visits the rows that survive, in order. */
+  private void forEachRow(boolean backward, Visitor visitor) throws IOException {
+    sources.forEach(source -> source.rows.seek(backward, 0, 0, 0));
+    lastPredicateAndKey = 0;
+    interleave(
+        Merge::newestFirst,
+        source -> source.nextRow(backward),
+        source -> {
+          if (source.predicateAndKey != lastPredicateAndKey
+              || source.valueAndGraph != lastValueAndGraph) {
+            lastPredicateAndKey = source.predicateAndKey;
+            lastValueAndGraph = source.valueAndGraph;
+            if (!source.rows.deleted || stack.holdsBelow(from, source.level, source.rows)) {
+              visitor.visit(source);
+            }
+          }
+        });
+  }
+
+  private static int newestFirst(Source left, Source right) {
+    if (left.predicateAndKey != right.predicateAndKey) {
+      return Long.compare(left.predicateAndKey, right.predicateAndKey);
+    }
+    return left.valueAndGraph != right.valueAndGraph
+        ? Long.compare(left.valueAndGraph, right.valueAndGraph)
+        : Integer.compare(right.level, left.level);
+  }
+
+  private void interleave(Comparator<Source> order, Predicate<Source> advance, Visitor visitor)
+      throws IOException {
+    PriorityQueue<Source> waiting = new PriorityQueue<>(order);
+    sources.stream().filter(advance).forEach(waiting::add);
+    Source source = waiting.poll();
+    for (int steps = 0; source != null; steps++) {
+      if (steps % STEPS_PER_CHECK == 0) {
+        checkCancelled.run();
+      }
+      visitor.visit(source);
+      if (!advance.test(source)) {
+        source = waiting.poll();
+      } else if (!waiting.isEmpty() && order.compare(source, waiting.element()) > 0) {
+        waiting.add(source);
+        source = waiting.poll();
+      }
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A layer in a mapped file. The body is the {@link Dictionary}, the forward and backward {@link
+ * Adjacency}, the metadata that locates them and lists the graphs, and eight bytes giving the
+ * metadata's position. The mapping lasts until the last holder releases it, even if the file goes.
+ */
+final class Segment implements Layer {
+  static final int MARKER = 0x47455348; // "HSEG"
+  static final String SUFFIX = ".segment";
+
+  private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** A graph of a segment: its term, its number of rows, and whether it is cleared below. */
+  record Graph(int ordinal, long rows, boolean cleared) {}
+
+  final Path path;
+  final int checksum;
+  final long bytes;
+
+  /** Whether all rows count as deletions: the file was subtracted, not added. */
+  final boolean negated;
+
+  final Dictionary dictionary;
+  final Adjacency forward;
+  final Adjacency backward;
+  final List<Graph> graphs;
+  final int[] graphOrdinals;
+  final long rowCount;
+  final boolean hasDeletions;
+  final boolean repeatsTriples;
+
+  private final boolean hasClears;
+  private final Arena arena;
+  private final AtomicInteger holders = new AtomicInteger(1);
+  private volatile FileTime checkedStamp;
+  private volatile long checkedNanos = System.nanoTime();
+
+  private Segment(Path path, boolean negated, Arena arena) throws IOException {
+    this.path = path;
+    this.negated = negated;
+    this.arena = arena;
+    checksum = StoredFile.check(path, MARKER);
+    checkedStamp = Files.getLastModifiedTime(path);
+    MemorySegment file;
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+      bytes = channel.size();
+      file = channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes, arena);
+    }
+    long end = bytes - StoredFile.FOOTER_BYTES - Long.BYTES;
+    long start = file.get(StoredFile.LONG, end);
+    Decoder metadata = new Decoder(file.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE));
+    dictionary = new Dictionary(file, metadata);
+    forward = new Adjacency(file, metadata);
+    backward = new Adjacency(file, metadata);
+    graphs = metadata.list(in -> new Graph(in.natural(), in.number(), in.bool()));
+    hasDeletions = metadata.bool() || negated;
+    repeatsTriples = metadata.bool();
+    graphOrdinals = graphs.stream().mapToInt(Graph::ordinal).toArray();
+    rowCount = graphs.stream().mapToLong(Graph::rows).sum();
+    hasClears = graphs.stream().anyMatch(Graph::cleared);
+  }
+
+  /** Checks a file in full, makes it durable and maps it. The caller is its one holder. */
+  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
+  static Segment open(Path path, boolean negated) throws IOException {
+    Arena arena = Arena.ofShared();
+    try {
+      return new Segment(path, negated, arena);
+    } catch (IOException | RuntimeException failure) {
+      arena.close();
+      throw failure;
+    }
+  }
+
+  static Path newPath(Path directory) {
+    return directory.resolve(UUID.randomUUID() + SUFFIX);
+  }
+
+  void retain() {
+    holders.incrementAndGet();
+  }
+
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      // Unmapping stops every thread briefly, and the last holder may be an event loop.
+      Background.THREADS.execute(arena::close);
+    }
+  }
+
+  void verify() throws IOException {
+    FileTime stamp = stamp();
+    if (StoredFile.check(path, MARKER) != checksum) {
+      throw StoredFile.damaged(path, "it was replaced");
+    }
+    checkedStamp = stamp;
+    checkedNanos = System.nanoTime();
+  }
+
+  boolean isStale() {
+    return System.nanoTime() - checkedNanos > SCRUB_INTERVAL_NANOS;
+  }
+
+  boolean wasTouched() throws IOException {
+    return !stamp().equals(checkedStamp);
+  }
+
+  private FileTime stamp() throws IOException {
+    return Files.exists(path) ? Files.getLastModifiedTime(path) : FileTime.fromMillis(0);
+  }
+
+  @Override
+  public int termCount() {
+    return dictionary.size();
+  }
+
+  @Override
+  public int find(long hash, byte[] array, int offset, int length, Slice scratch) {
+    return dictionary.find(hash, array, offset, length, scratch);
+  }
+
+  @Override
+  public void read(int ordinal, Slice into) {
+    dictionary.read(ordinal, into);
+  }
+
+  @Override
+  public Mention mention(int subject, int predicate, int object, int graph) {
+    int part = forward.findPart(predicate);
+    int number = Arrays.binarySearch(graphOrdinals, graph);
+    int key = part < 0 || number < 0 ? -1 : forward.findKey(forward.parts[part], subject);
+    if (key < 0) {
+      return Mention.NONE;
+    }
+    int end = forward.starts.get(key + 1);
+    int first = forward.values.lowerBound(forward.starts.get(key), end, object);
+    int tag = forward.findTag(first, forward.endOfValue(first, end, object), number);
+    if (tag < 0) {
+      return Mention.NONE;
+    }
+    return isDeletion(tag) ? Mention.DELETED : Mention.INSERTED;
+  }
+
+  boolean isDeletion(int tag) {
+    return negated || (tag & 1) != 0;
+  }
+
+  @Override
+  public boolean hasClears() {
+    return hasClears;
+  }
+
+  @Override
+  public boolean clears(int graph) {
+    int number = Arrays.binarySearch(graphOrdinals, graph);
+    return number >= 0 && graphs.get(number).cleared;
+  }
+
+  long rowsIn(int graph) {
+    int number = Arrays.binarySearch(graphOrdinals, graph);
+    return number < 0 ? 0 : graphs.get(number).rows;
+  }
+
+  @Override
+  public boolean mayHaveRowsIn(int graph) {
+    return rowsIn(graph) > 0;
+  }
+
+  @Override
+  public SegmentRows rows() {
+    return new SegmentRows(this);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.hindsight.storage;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a pattern in a segment, in index order: the graphs of a triple come together. */
+final class SegmentRows extends Layer.Rows {
+  private final Segment segment;
+  private Adjacency index;
+  private boolean backward;
+  private int wantedKey;
+  private int wantedValue;
+  private int nextPart;
+  private int endPart;
+  private int nextKey;
+  private int endKey;
+  private int key;
+  private int row;
+  private int endRow;
+
+  SegmentRows(Segment segment) {
+    this.segment = segment;
+    this.index = segment.forward;
+  }
+
+  @Override
+  boolean seek(int subject, int predicate, int object) {
+    return (subject == 0 && object != 0)
+        ? seek(true, predicate, object, 0)
+        : seek(false, predicate, subject, object);
+  }
+
+  /** Seeks in one direction of the index. A value needs a key. */
+  boolean seek(boolean backward, int predicate, int key, int value) {
+    this.backward = backward;
+    index = backward ? segment.backward : segment.forward;
+    wantedKey = key;
+    wantedValue = value;
+    nextPart = predicate == 0 ? 0 : index.findPart(predicate);
+    endPart = predicate == 0 ? index.parts.length : nextPart < 0 ? nextPart : nextPart + 1;
+    nextKey = endKey;
+    row = endRow;
+    return hasRow();
+  }
+
+  @Override
+  boolean advance() {
+    if (!hasRow()) {
+      return false;
+    }
+    int value = index.values.get(row);
+    int tag = index.tag(row++);
+    subject = backward ? value : key;
+    object = backward ? key : value;
+    graph = segment.graphOrdinals[tag >>> 1];
+    deleted = segment.isDeletion(tag);
+    return true;
+  }
+
+  /** Copies rows into the columns that are not null, and returns the index after the last. */
+  int fill(
+      int @Nullable [] subjects,
+      int @Nullable [] predicates,
+      int @Nullable [] objects,
+      int @Nullable [] graphs,
+      int from,
+      int to) {
+    int[] keys = backward ? objects : subjects;
+    int[] values = backward ? subjects : objects;
+    int at = from;
+    while (at < to && hasRow()) {
+      int end = at + Math.min(to - at, endRow - row);
+      if (keys != null) {
+        Arrays.fill(keys, at, end, key);
+      }
+      if (predicates != null) {
+        Arrays.fill(predicates, at, end, predicate);
+      }
+      if (values != null) {
+        index.values.read(row, values, at, end);
+      }
+      if (graphs != null) {
+        for (int i = at; i < end; i++) {
+          graphs[i] = segment.graphOrdinals[index.tag(row + i - at) >>> 1];
+        }
+      }
+      row += end - at;
+      at = end;
+    }
+    return at;
+  }
+
+  @Override
+  long skipAll() {
+    long count = 0;
+    while (hasRow()) {
+      count += (nextKey == endKey ? endRow : index.starts.get(endKey)) - row;
+      nextKey = endKey;
+      row = endRow;
+    }
+    return count;
+  }
+
+  private boolean hasRow() {
+    while (row == endRow) {
+      if (nextKey < endKey) {
+        key = index.keys.get(nextKey++);
+        endRow = index.starts.get(nextKey);
+      } else if (nextPart < endPart) {
+        enter(index.parts[nextPart++]);
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void enter(Adjacency.Part part) {
+    predicate = part.predicate();
+    if (wantedKey == 0) {
+      nextKey = part.firstKey();
+      endKey = part.endKey();
+      row = index.starts.get(nextKey);
+      endRow = row;
+      return;
+    }
+    int found = index.findKey(part, wantedKey);
+    if (found >= 0) {
+      key = wantedKey;
+      row = index.starts.get(found);
+      endRow = index.starts.get(found + 1);
+      if (wantedValue != 0) {
+        row = index.values.lowerBound(row, endRow, wantedValue);
+        endRow = index.endOfValue(row, endRow, wantedValue);
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Encoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Streams sorted content into a {@link Segment} file. */
+final class SegmentWriter {
+  /** What goes into a segment, in the segment's own ordinals. */
+  interface Content {
+    int termCount();
+
+    /** In order of ordinal. A row's tag names a graph by its place here. */
+    List<Segment.Graph> graphs();
+
+    boolean hasDeletions();
+
+    void writeTerms(Dictionary.Writer terms) throws IOException;
+
+    void writeRows(boolean backward, Adjacency.Writer rows) throws IOException;
+  }
+
+  private SegmentWriter() {}
+
+  /** Writes a new file in a folder, without syncing it. A failure leaves no file. */
+  static Path write(Path directory, Content content) throws IOException {
+    Path path = Segment.newPath(directory);
+    try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER)) {
+      Encoder metadata = new Encoder();
+      writeTerms(output, content, metadata);
+      boolean tagged = content.hasDeletions() || content.graphs().size() > 1;
+      boolean repeatsTriples = false;
+      for (boolean backward : new boolean[] {false, true}) {
+        Adjacency.Writer rows = new Adjacency.Writer(output, tagged);
+        content.writeRows(backward, rows);
+        rows.finish(metadata);
+        repeatsTriples = rows.repeatsTriples();
+      }
+      metadata
+          .list(
+              content.graphs(),
+              (out, graph) ->
+                  out.number(graph.ordinal()).number(graph.rows()).bool(graph.cleared()))
+          .bool(content.hasDeletions())
+          .bool(repeatsTriples)
+          .fixed(output.position());
+      output.buffer().raw(metadata.array(), 0, metadata.size());
+      output.finish();
+      return path;
+    } catch (IOException | RuntimeException failure) {
+      Files.deleteIfExists(path);
+      throw failure;
+    }
+  }
+
+  private static void writeTerms(StoredFile.Output output, Content content, Encoder metadata)
+      throws IOException {
+    Dictionary.Writer terms = new Dictionary.Writer(output, content.termCount());
+    content.writeTerms(terms);
+    terms.finish(metadata);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A {@link QuadBuffer} in segment order, without repeats. */
+final class SortedQuads implements SegmentWriter.Content {
+  private static final int VALUE_SHIFT = QuadBuffer.TAG_BITS;
+  private static final int KEY_SHIFT = VALUE_SHIFT + TermOrder.ID_BITS;
+  private static final int TAG_MASK = (1 << QuadBuffer.TAG_BITS) - 1;
+
+  /** The rows of one predicate. */
+  private record Run(int predicate, int from, int to) {}
+
+  private final TermTable terms;
+  private final boolean hasDeletions;
+  private final int[] idsByOrdinal;
+  private final List<Segment.Graph> graphs = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
+  private final long[] rows;
+  private boolean sortedBackward;
+
+  SortedQuads(QuadBuffer buffer) {
+    terms = buffer.terms;
+    hasDeletions = buffer.hasDeletions;
+    idsByOrdinal = TermOrder.of(terms);
+    int[] ordinals = new int[idsByOrdinal.length];
+    for (int ordinal = 1; ordinal < ordinals.length; ordinal++) {
+      ordinals[idsByOrdinal[ordinal]] = ordinal;
+    }
+    int[] graphOrdinals = buffer.graphs.stream().map(id -> ordinals[id]).sorted().toArray();
+    rows = new long[buffer.size];
+    int[] ends = groupByPredicate(buffer, ordinals, graphOrdinals);
+    long[] graphRows = new long[graphOrdinals.length];
+    for (int predicate = 1; predicate < ordinals.length; predicate++) {
+      if (ends[predicate] > ends[predicate - 1]) {
+        runs.add(sortDistinct(predicate, ends[predicate - 1], ends[predicate], graphRows));
+      }
+    }
+    for (int i = 0; i < graphOrdinals.length; i++) {
+      boolean cleared = buffer.cleared.get(idsByOrdinal[graphOrdinals[i]]);
+      graphs.add(new Segment.Graph(graphOrdinals[i], graphRows[i], cleared));
+    }
+  }
+
+  /** A counting sort. Returns where each predicate's rows end. */
+  private int[] groupByPredicate(QuadBuffer buffer, int[] ordinals, int[] graphOrdinals) {
+    int[] next = new int[ordinals.length + 1];
+    int[] source = buffer.rows;
+    for (int at = 0; at < 4 * buffer.size; at += 4) {
+      next[ordinals[source[at + 1]] + 1]++;
+    }
+    for (int i = 1; i < next.length; i++) {
+      next[i] += next[i - 1];
+    }
+    for (int at = 0; at < 4 * buffer.size; at += 4) {
+      int graph = Arrays.binarySearch(graphOrdinals, ordinals[source[at + 3] >>> 1]);
+      rows[next[ordinals[source[at + 1]]]++] =
+          pack(ordinals[source[at]], ordinals[source[at + 2]], graph << 1 | (source[at + 3] & 1));
+    }
+    return next;
+  }
+
+  private Run sortDistinct(int predicate, int from, int to, long[] graphRows) {
+    Arrays.sort(rows, from, to);
+    int end = from;
+    for (int i = from; i < to; i++) {
+      if (end == from || rows[i] != rows[end - 1]) {
+        rows[end++] = rows[i];
+        graphRows[tag(rows[i]) >>> 1]++;
+      }
+    }
+    return new Run(predicate, from, end);
+  }
+
+  private static long pack(int key, int value, int tag) {
+    return (long) key << KEY_SHIFT | (long) value << VALUE_SHIFT | tag;
+  }
+
+  private static int key(long row) {
+    return (int) (row >>> KEY_SHIFT);
+  }
+
+  private static int value(long row) {
+    return (int) (row >>> VALUE_SHIFT) & TermOrder.ID_MASK;
+  }
+
+  private static int tag(long row) {
+    return (int) row & TAG_MASK;
+  }
+
+  private void turn(boolean backward) {
+    if (backward == sortedBackward) {
+      return;
+    }
+    sortedBackward = backward;
+    for (Run run : runs) {
+      for (int i = run.from; i < run.to; i++) {
+        rows[i] = pack(value(rows[i]), key(rows[i]), tag(rows[i]));
+      }
+      Arrays.sort(rows, run.from, run.to);
+    }
+  }
+
+  @Override
+  public int termCount() {
+    return terms.size();
+  }
+
+  @Override
+  public List<Segment.Graph> graphs() {
+    return graphs;
+  }
+
+  @Override
+  public boolean hasDeletions() {
+    return hasDeletions;
+  }
+
+  @Override
+  public void writeTerms(Dictionary.Writer writer) throws IOException {
+    Slice term = new Slice();
+    for (int ordinal = 1; ordinal < idsByOrdinal.length; ordinal++) {
+      terms.read(idsByOrdinal[ordinal], term);
+      writer.add(term, terms.hash(idsByOrdinal[ordinal]));
+    }
+  }
+
+  @Override
+  public void writeRows(boolean backward, Adjacency.Writer writer) throws IOException {
+    turn(backward);
+    for (Run run : runs) {
+      for (int i = run.from; i < run.to; i++) {
+        writer.add(run.predicate, key(rows[i]), value(rows[i]), tag(rows[i]));
+      }
+    }
+  }
+
+  /** Writes the segment, and gathers its statistics while the rows are in each order. */
+  SegmentBuilder.Built build(Path directory) throws IOException {
+    int[] namespaces = new int[idsByOrdinal.length];
+    Slice term = new Slice();
+    for (int id = 1; id < namespaces.length; id++) {
+      terms.read(id, term);
+      namespaces[id] = term.namespace();
+    }
+    List<Degrees> subjects = runs.stream().map(run -> degrees(run, namespaces)).toList();
+    Path file = SegmentWriter.write(directory, this);
+    turn(true);
+    Map<Term, LoadStatistics.PredicateStatistics> predicates = new HashMap<>();
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      predicates.put(
+          term(run.predicate),
+          new LoadStatistics.PredicateStatistics(
+              triples(run.from, run.to), subjects.get(i), degrees(run, namespaces)));
+    }
+    return new SegmentBuilder.Built(
+        List.of(file),
+        new LoadStatistics(
+            graphs.stream().mapToLong(Segment.Graph::rows).sum(),
+            graphs.stream().map(graph -> term(graph.ordinal())).collect(Collectors.toSet()),
+            predicates));
+  }
+
+  private Term term(int ordinal) {
+    return terms.term(idsByOrdinal[ordinal]);
+  }
+
+  private Degrees degrees(Run run, int[] namespaces) {
+    Degrees.Collector degrees = new Degrees.Collector();
+    int start = run.from;
+    for (int i = start + 1; i <= run.to; i++) {
+      if (i == run.to || key(rows[i]) != key(rows[start])) {
+        int id = idsByOrdinal[key(rows[start])];
+        degrees.add(terms.hash(id), namespaces[id], triples(start, i));
+        start = i;
+      }
+    }
+    return degrees.finish();
+  }
+
+  private int triples(int from, int to) {
+    int triples = 1;
+    for (int i = from + 1; i < to; i++) {
+      triples += rows[i] >>> VALUE_SHIFT == rows[i - 1] >>> VALUE_SHIFT ? 0 : 1;
+    }
+    return triples;
+  }
+}

@@ -1,0 +1,323 @@
+package dev.hindsight.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches a pattern across the layers of a stack. A row is a match unless a newer layer mentions
+ * its quad or clears its graph. For triples, only the newest layer that holds one gives it, and
+ * only once. Mostly a single layer has rows for a pattern, and they are copied out unexamined.
+ */
+final class StackCursor implements ShardView.Cursor {
+  /** Counting by correction costs several probes for each newer row, and memory. */
+  private static final int ROWS_PER_CORRECTION = 16;
+
+  private static final int MAX_CORRECTIONS = 1 << 18;
+
+  private record Triple(int subject, int predicate, int object) {}
+
+  private final Stack stack;
+
+  /** By level: the rows being read, then a second set for looking things up meanwhile. */
+  private final Layer.@Nullable Rows[] cursors;
+
+  /** The levels that have rows for the pattern, ascending. */
+  private final int[] active;
+
+  private int activeCount;
+  private int position;
+  private boolean started;
+  private boolean copying;
+  private boolean distinct;
+  private int @Nullable [] graphs;
+  private int wantedSubject;
+  private int wantedPredicate;
+  private int wantedObject;
+
+  private int checkedGraph;
+  private boolean checkedGraphCounts;
+
+  // The last match from the current layer.
+  private int subject;
+  private int predicate;
+  private int object;
+  private int graph;
+
+  StackCursor(Stack stack) {
+    this.stack = stack;
+    cursors = new Layer.Rows[2 * stack.layers.length];
+    active = new int[stack.layers.length];
+  }
+
+  @Override
+  public void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs) {
+    seek(true, subject, predicate, object, graphs);
+  }
+
+  @Override
+  public void seekQuads(int subject, int predicate, int object, int @Nullable [] graphs) {
+    seek(false, subject, predicate, object, graphs);
+  }
+
+  private void seek(
+      boolean distinct, int subject, int predicate, int object, int @Nullable [] graphs) {
+    this.distinct = distinct;
+    this.graphs = graphs;
+    wantedSubject = subject;
+    wantedPredicate = predicate;
+    wantedObject = object;
+    activeCount = 0;
+    for (int level = 0; level < active.length; level++) {
+      if (seekLevel(level, false, subject, predicate, object) != null) {
+        active[activeCount++] = level;
+      }
+    }
+    started = false;
+    enter(0);
+  }
+
+  private Layer.@Nullable Rows seekLevel(
+      int level, boolean aside, int subject, int predicate, int object) {
+    Link link = stack.links[level];
+    int ownPredicate = predicate == 0 ? 0 : link.ordinal(predicate);
+    if (ownPredicate == 0 && predicate != 0) {
+      return null;
+    }
+    int ownSubject = subject == 0 ? 0 : link.ordinal(subject);
+    if (ownSubject == 0 && subject != 0) {
+      return null;
+    }
+    int ownObject = object == 0 ? 0 : link.ordinal(object);
+    if (ownObject == 0 && object != 0) {
+      return null;
+    }
+    Layer.Rows rows = rows(level, aside);
+    return rows.seek(ownSubject, ownPredicate, ownObject) ? rows : null;
+  }
+
+  private Layer.Rows rows(int level, boolean aside) {
+    int index = aside ? active.length + level : level;
+    Layer.Rows rows = cursors[index];
+    if (rows == null) {
+      rows = stack.layers[level].rows();
+      cursors[index] = rows;
+    }
+    return rows;
+  }
+
+  /** Moves to one of the active layers, or past those whose only graph does not count. */
+  private void enter(int first) {
+    position = first;
+    while (position < activeCount && isExcluded(active[position])) {
+      position++;
+    }
+    subject = 0;
+    checkedGraph = 0;
+    copying = position == activeCount - 1 && isPlain(active[position]);
+  }
+
+  /** The id of a segment's graph, if it has just one, or 0. */
+  private int onlyGraph(int level) {
+    return stack.layers[level] instanceof Segment segment && segment.graphOrdinals.length == 1
+        ? stack.links[level].id(segment.graphOrdinals[0])
+        : 0;
+  }
+
+  private boolean isExcluded(int level) {
+    int only = onlyGraph(level);
+    return only != 0 && !counts(level, only);
+  }
+
+  /** Whether each row of a layer that is not excluded is a match, newer rows aside. */
+  private boolean isPlain(int level) {
+    if (!(stack.layers[level] instanceof Segment segment) || segment.hasDeletions) {
+      return false;
+    }
+    if (segment.graphOrdinals.length == 1) {
+      return true;
+    }
+    for (int newer = level + 1; newer < active.length; newer++) {
+      if (stack.layers[newer].hasClears()) {
+        return false;
+      }
+    }
+    return graphs == null && !(distinct && segment.repeatsTriples);
+  }
+
+  /** Whether a layer's rows in a graph are wanted, and not cleared. */
+  private boolean counts(int level, int graph) {
+    boolean wanted = graphs == null;
+    for (int i = 0; graphs != null && i < graphs.length && !wanted; i++) {
+      wanted = graphs[i] == graph;
+    }
+    return wanted && !stack.clears(level + 1, active.length, graph);
+  }
+
+  @Override
+  public int next(
+      int @Nullable [] subjects,
+      int @Nullable [] predicates,
+      int @Nullable [] objects,
+      int @Nullable [] graphs,
+      int from,
+      int to) {
+    started = true;
+    int at = from;
+    while (at < to && position < activeCount) {
+      if (copying) {
+        int level = active[position];
+        int end =
+            ((SegmentRows) rows(level, false)).fill(subjects, predicates, objects, graphs, at, to);
+        Link link = stack.links[level];
+        link.translate(subjects, at, end);
+        link.translate(predicates, at, end);
+        link.translate(objects, at, end);
+        link.translate(graphs, at, end);
+        return end - from;
+      } else if (advance()) {
+        set(subjects, at, subject);
+        set(predicates, at, predicate);
+        set(objects, at, object);
+        set(graphs, at++, graph);
+      } else {
+        enter(position + 1);
+      }
+    }
+    return at - from;
+  }
+
+  private static void set(int @Nullable [] column, int index, int id) {
+    if (column != null) {
+      column[index] = id;
+    }
+  }
+
+  /** Finds the current layer's next match. */
+  private boolean advance() {
+    int level = active[position];
+    Link link = stack.links[level];
+    Layer.Rows rows = rows(level, false);
+    while (rows.advance()) {
+      int rowGraph = link.id(rows.graph);
+      if (rowGraph != checkedGraph) {
+        checkedGraph = rowGraph;
+        checkedGraphCounts = counts(level, rowGraph);
+      }
+      if (rows.deleted || !checkedGraphCounts) {
+        continue;
+      }
+      int rowSubject = link.id(rows.subject);
+      int rowPredicate = link.id(rows.predicate);
+      int rowObject = link.id(rows.object);
+      boolean repeated =
+          distinct
+              && (rows instanceof SegmentRows
+                  ? rowSubject == subject && rowObject == object && rowPredicate == predicate
+                  : firstHeldGraph(position, rowSubject, rowPredicate, rowObject) != rowGraph);
+      if (!repeated && !isHidden(position, rowSubject, rowPredicate, rowObject, rowGraph)) {
+        subject = rowSubject;
+        predicate = rowPredicate;
+        object = rowObject;
+        graph = rowGraph;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a newer layer overrides a row, or gives its triple instead. */
+  private boolean isHidden(int place, int subject, int predicate, int object, int graph) {
+    for (int newer = place + 1; distinct && newer < activeCount; newer++) {
+      if (firstHeldGraph(newer, subject, predicate, object) != 0) {
+        return true;
+      }
+    }
+    return isOverridden(place, subject, predicate, object, graph);
+  }
+
+  private boolean isOverridden(int place, int subject, int predicate, int object, int graph) {
+    for (int newer = place + 1; newer < activeCount; newer++) {
+      if (stack.mention(active[newer], subject, predicate, object, graph) != Layer.Mention.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The first wanted graph in which an active layer's row for a triple stands, or 0. */
+  private int firstHeldGraph(int place, int subject, int predicate, int object) {
+    int level = active[place];
+    Layer.Rows rows = seekLevel(level, true, subject, predicate, object);
+    while (rows != null && rows.advance()) {
+      int held = stack.links[level].id(rows.graph);
+      if (!rows.deleted
+          && counts(level, held)
+          && !isOverridden(place, subject, predicate, object, held)) {
+        return held;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public long skipAll() {
+    long count = 0;
+    for (; position < activeCount; enter(position + 1)) {
+      if (copying) {
+        count += rows(active[position], false).skipAll();
+      } else if (!started && isWorthCorrecting()) {
+        count += rows(active[position], false).skipAll() - hiddenRows();
+      } else {
+        while (advance()) {
+          count++;
+        }
+      }
+    }
+    return count;
+  }
+
+  /** Whether to count the current layer's rows whole, less the few that newer rows hide. */
+  private boolean isWorthCorrecting() {
+    if (!isPlain(active[position])) {
+      return false;
+    }
+    long allowed = Math.min(MAX_CORRECTIONS, rowCount(position) / ROWS_PER_CORRECTION);
+    for (int newer = position + 1; newer < activeCount && allowed >= 0; newer++) {
+      allowed -= rowCount(newer);
+    }
+    return allowed >= 0;
+  }
+
+  private Layer.Rows seekAgain(int place) {
+    return requireNonNull(
+        seekLevel(active[place], true, wantedSubject, wantedPredicate, wantedObject));
+  }
+
+  private long rowCount(int place) {
+    return seekAgain(place).skipAll();
+  }
+
+  private long hiddenRows() {
+    Set<Triple> mentioned = new HashSet<>();
+    for (int newer = position + 1; newer < activeCount; newer++) {
+      Link link = stack.links[active[newer]];
+      for (Layer.Rows rows = seekAgain(newer); rows.advance(); ) {
+        mentioned.add(
+            new Triple(link.id(rows.subject), link.id(rows.predicate), link.id(rows.object)));
+      }
+    }
+    int level = active[position];
+    long hidden = 0;
+    for (Triple triple : mentioned) {
+      Layer.Rows rows = seekLevel(level, true, triple.subject, triple.predicate, triple.object);
+      while (rows != null && rows.advance()) {
+        int held = stack.links[level].id(rows.graph);
+        hidden += isHidden(position, triple.subject, triple.predicate, triple.object, held) ? 1 : 0;
+      }
+    }
+    return hidden;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
+
+/**
+ * The frame of every file, in this and any later format: a marker, the format version, the body,
+ * and a CRC-32C of all that. Each of the three numbers is four bytes, little-endian.
+ */
+final class StoredFile {
+  static final int FORMAT = 1;
+  static final int HEADER_BYTES = 8;
+  static final int FOOTER_BYTES = 4;
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private StoredFile() {}
+
+  /** Reads a whole file, and returns its checksum if the file is sound. */
+  static int check(Path path, int marker) throws IOException {
+    if (Files.notExists(path)) {
+      throw damaged(path, "it is missing");
+    }
+    // Not through a mapping, which faults on a file that has shrunk, nor through a channel,
+    // which would turn an interrupt into a failure of the disk.
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      long covered = file.length() - FOOTER_BYTES;
+      if (covered < HEADER_BYTES) {
+        throw damaged(path, "it is cut short");
+      }
+      CRC32C checksum = new CRC32C();
+      byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, covered)];
+      for (long left = covered; left > 0; left -= buffer.length) {
+        int length = (int) Math.min(buffer.length, left);
+        file.readFully(buffer, 0, length);
+        checksum.update(buffer, 0, length);
+      }
+      if (Integer.reverseBytes(file.readInt()) != (int) checksum.getValue()) {
+        throw damaged(path, "its checksum is wrong");
+      }
+      file.seek(0);
+      if (Integer.reverseBytes(file.readInt()) != marker) {
+        throw damaged(path, "it is another kind of file");
+      }
+      int format = Integer.reverseBytes(file.readInt());
+      if (format != FORMAT) {
+        throw new HindsightException(
+            ErrorCode.UNSUPPORTED,
+            "%s has format %d, but this program reads format %d: use a newer Hindsight"
+                .formatted(path, format, FORMAT));
+      }
+      return (int) checksum.getValue();
+    }
+  }
+
+  static HindsightException damaged(Path path, String why) {
+    return new HindsightException(ErrorCode.CORRUPT, path + " is damaged: " + why);
+  }
+
+  /** Makes a file's content, or a folder's names, durable. */
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Writes a file from front to back. */
+  static final class Output implements AutoCloseable {
+    private final FileOutputStream file;
+    private final CRC32C checksum = new CRC32C();
+    private final Encoder buffer = new Encoder(BUFFER_BYTES);
+    private long drained;
+
+    Output(Path path, int marker) throws IOException {
+      file = new FileOutputStream(path.toFile());
+      buffer.fixed((long) FORMAT << Integer.SIZE | marker);
+    }
+
+    long position() {
+      return drained + buffer.size();
+    }
+
+    /** Where to append. Ask again for each small piece. */
+    Encoder buffer() throws IOException {
+      if (buffer.size() >= BUFFER_BYTES / 2) {
+        drain();
+      }
+      return buffer;
+    }
+
+    void finish() throws IOException {
+      drain();
+      file.write(buffer.fixed(checksum.getValue()).array(), 0, FOOTER_BYTES);
+    }
+
+    private void drain() throws IOException {
+      checksum.update(buffer.array(), 0, buffer.size());
+      file.write(buffer.array(), 0, buffer.size());
+      drained += buffer.size();
+      buffer.clear();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/**
+ * The readable versions of a shard: the current {@link Generation}, and earlier ones for a grace
+ * period. Writers synchronize on it, and readers do not.
+ */
+final class Timeline {
+  /** A delta is scanned by chains, so it stays small. A bigger change is sealed at once. */
+  static final int MAX_DELTA_ENTRIES = 8192;
+
+  static final int MAX_RETIRED = 32;
+
+  private static final int MIN_DELTA_ENTRIES = 256;
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Newest first. Empty once closed. */
+  private volatile Generation[] generations;
+
+  /** When each earlier generation was retired, oldest first. */
+  private final Deque<Long> retiredNanos = new ArrayDeque<>();
+
+  private boolean expiryScheduled;
+  private volatile long applied;
+
+  Timeline(long version, Stack sealed) {
+    generations = new Generation[] {new Generation(version, sealed, new Delta(MIN_DELTA_ENTRIES))};
+    applied = version;
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  /** The generation that covers a version, which the caller must release. */
+  Generation hold(long version) {
+    while (true) {
+      Generation[] known = open();
+      int index = 0;
+      while (index < known.length && known[index].sealedVersion > version) {
+        index++;
+      }
+      if (index == known.length) {
+        throw new HindsightException(
+            ErrorCode.VERSION_GONE,
+            "version %d is gone: the oldest is %d"
+                .formatted(version, known[index - 1].sealedVersion));
+      }
+      if (known[index].tryRetain()) {
+        return known[index];
+      }
+    }
+  }
+
+  private Generation[] open() {
+    Generation[] known = generations;
+    if (known.length == 0) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the shard is closed");
+    }
+    return known;
+  }
+
+  private Generation current() {
+    return open()[0];
+  }
+
+  /** Applies a change, with its segments opened. Returns whether that sealed anything. */
+  synchronized boolean apply(
+      long version, Change change, List<Segment> subtracted, List<Segment> added) {
+    long entries =
+        (long) change.clearedGraphs().size() + change.deletes().size() + change.inserts().size();
+    boolean large = entries > MAX_DELTA_ENTRIES || !subtracted.isEmpty() || !added.isEmpty();
+    boolean full = entries > 0 && !current().delta.hasRoomFor(entries);
+    if (large) {
+      List<Layer> layers = new ArrayList<>(subtracted);
+      fill(change, layers);
+      layers.addAll(added);
+      seal(version, layers, 0);
+    } else if (entries > 0) {
+      if (full) {
+        seal(applied, List.of(), (int) entries);
+      }
+      Generation current = current();
+      change.clearedGraphs().forEach(current.delta::clear);
+      change.deletes().forEach(quad -> current.delta.put(quad, true));
+      change.inserts().forEach(quad -> current.delta.put(quad, false));
+      current.commit(version);
+    }
+    applied = version;
+    return large || full;
+  }
+
+  private static void fill(Change change, List<Layer> layers) {
+    fill(change.clearedGraphs(), Delta::clear, layers);
+    fill(change.deletes(), (delta, quad) -> delta.put(quad, true), layers);
+    fill(change.inserts(), (delta, quad) -> delta.put(quad, false), layers);
+  }
+
+  private static <T> void fill(List<T> items, BiConsumer<Delta, T> put, List<Layer> layers) {
+    int piece = 16 * MAX_DELTA_ENTRIES;
+    for (int from = 0; from < items.size(); from += piece) {
+      List<T> some = items.subList(from, Math.min(items.size(), from + piece));
+      Delta delta = new Delta(some.size());
+      some.forEach(item -> put.accept(delta, item));
+      layers.add(delta.commit(0));
+    }
+  }
+
+  /** Seals the delta, so that the sealed layers are the state at the applied version. */
+  synchronized long seal() {
+    if (current().delta.size() > 0) {
+      seal(applied, List.of(), 0);
+    }
+    return applied;
+  }
+
+  private void seal(long version, List<Layer> more, int room) {
+    Generation current = current();
+    Stack sealed = current.sealed;
+    if (current.delta.size() > 0) {
+      sealed = sealed.plus(current.delta.at(Long.MAX_VALUE, current.delta.commits()));
+    }
+    for (Layer layer : more) {
+      sealed = sealed.plus(layer);
+    }
+    int capacity =
+        Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
+    Generation next = new Generation(version, sealed, new Delta(capacity));
+    generations =
+        Stream.concat(Stream.of(next), Arrays.stream(generations)).toArray(Generation[]::new);
+    retiredNanos.addLast(System.nanoTime());
+    expire();
+  }
+
+  /**
+   * Swaps a run of sealed layers for others that mean the same. For one thread at a time. The slow
+   * part, linking, mostly happens while changes go on being applied.
+   */
+  void replace(List<? extends Layer> old, List<Segment> replacement) {
+    Stack before = current().sealed;
+    List<Layer> layers = new ArrayList<>(before.list());
+    int from = layers.indexOf(old.getFirst());
+    layers.subList(from, from + old.size()).clear();
+    layers.addAll(from, replacement);
+    Stack linked = before.rebuilt(layers);
+    synchronized (this) {
+      Generation current = current();
+      layers.addAll(
+          current.sealed.list().subList(before.layers.length, current.sealed.layers.length));
+      Generation[] next = generations.clone();
+      next[0] = new Generation(current.sealedVersion, linked.rebuilt(layers), current.delta);
+      generations = next;
+      current.release();
+    }
+  }
+
+  long layersInMemory() {
+    return Arrays.stream(current().sealed.layers).filter(Delta.Snapshot.class::isInstance).count();
+  }
+
+  private void expire() {
+    while (!retiredNanos.isEmpty()
+        && (retiredNanos.size() > MAX_RETIRED
+            || System.nanoTime() - retiredNanos.getFirst() >= GRACE_NANOS)) {
+      retiredNanos.removeFirst();
+      dropOldest();
+    }
+    if (!retiredNanos.isEmpty() && !expiryScheduled) {
+      expiryScheduled = true;
+      CompletableFuture.delayedExecutor(GRACE_NANOS, TimeUnit.NANOSECONDS, Background.THREADS)
+          .execute(this::expireOnTimer);
+    }
+  }
+
+  private synchronized void expireOnTimer() {
+    expiryScheduled = false;
+    expire();
+  }
+
+  private void dropOldest() {
+    Generation oldest = generations[generations.length - 1];
+    generations = Arrays.copyOf(generations, generations.length - 1);
+    oldest.release();
+  }
+
+  synchronized void close() {
+    retiredNanos.clear();
+    Generation[] all = generations;
+    generations = new Generation[0];
+    Arrays.stream(all).forEach(Generation::release);
+  }
+}
