@@ -48,13 +48,8 @@ public final class Queries {
     try {
       return work.get();
     } catch (StackOverflowError overflow) {
-      throw tooDeep();
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "the query is too long a chain of operators");
     }
-  }
-
-  static HindsightException tooDeep() {
-    return new HindsightException(
-        ErrorCode.LIMIT_EXCEEDED,
-        "the query is too long a chain of operators: the limit is " + Tree.MAX_DEPTH + " levels");
   }
 }

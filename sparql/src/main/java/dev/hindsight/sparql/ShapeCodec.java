@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.algebra.AlgebraCodec;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,7 +15,7 @@ public final class ShapeCodec {
   private ShapeCodec() {}
 
   public static void write(Encoder out, Shape shape) {
-    TreeWriter.query(shape.root(), shape.outputs()).write(out.number(VERSION).string(shape.id()));
+    AlgebraCodec.writeShape(out.number(VERSION).string(shape.id()), shape);
   }
 
   public static Shape read(Decoder in) {
@@ -23,7 +24,7 @@ public final class ShapeCodec {
       throw Decoder.malformed("a shape has format version " + version + ", not " + VERSION);
     }
     String id = in.string();
-    Shape shape = TreeReader.shape(Tree.read(in, 0));
+    Shape shape = AlgebraCodec.readShape(in);
     if (!shape.id().equals(id)) {
       throw Decoder.malformed("a shape does not match its id");
     }

@@ -1,6 +1,7 @@
 package dev.hindsight.sparql;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Term;
 import dev.hindsight.rdf.Nodes;

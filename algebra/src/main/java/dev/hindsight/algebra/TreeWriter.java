@@ -1,12 +1,8 @@
-package dev.hindsight.sparql;
+package dev.hindsight.algebra;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.algebra.Aggregate;
-import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Operand;
-import dev.hindsight.sparql.Tree.Tag;
+import dev.hindsight.algebra.Tree.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -87,7 +83,7 @@ final class TreeWriter {
     };
   }
 
-  private static Tree value(Expression expression) {
+  static Tree value(Expression expression) {
     return switch (expression) {
       case Operand.Variable it -> slot(it.slot());
       case Operand.Parameter it -> Tree.leaf(Tag.PARAMETER, it.index());
@@ -97,7 +93,7 @@ final class TreeWriter {
     };
   }
 
-  private static Tree aggregate(Aggregate aggregate) {
+  static Tree aggregate(Aggregate aggregate) {
     return Tree.of(
         Tag.LIST,
         slot(aggregate.slot()),

@@ -1,4 +1,4 @@
-package dev.hindsight.sparql;
+package dev.hindsight.algebra;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;

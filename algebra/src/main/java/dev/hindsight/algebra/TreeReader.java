@@ -1,14 +1,9 @@
-package dev.hindsight.sparql;
+package dev.hindsight.algebra;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.hindsight.algebra.Aggregate;
-import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Operand;
-import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
@@ -25,8 +20,6 @@ import java.util.stream.Stream;
 final class TreeReader {
   private int slots;
   private int parameters;
-
-  private TreeReader() {}
 
   static Shape shape(Tree query) {
     Encoder encoded = new Encoder();
@@ -93,7 +86,7 @@ final class TreeReader {
     };
   }
 
-  private Expression value(Tree it) {
+  Expression value(Tree it) {
     return switch (it.tag()) {
       case CALL -> new Expression.Call(text(it.child(0)), each(it.child(1), this::value));
       case EXISTS -> new Expression.Exists(pattern(it.child(0)));
@@ -101,7 +94,7 @@ final class TreeReader {
     };
   }
 
-  private Operand operand(Tree it) {
+  Operand operand(Tree it) {
     return switch (it.tag()) {
       case CONSTANT -> new Operand.Constant(Term.wrap(it.bytes()));
       case PARAMETER -> {
@@ -112,7 +105,7 @@ final class TreeReader {
     };
   }
 
-  private Aggregate aggregate(Tree it) {
+  Aggregate aggregate(Tree it) {
     String name = text(it.child(1));
     return new Aggregate(
         slot(it.child(0)),

@@ -1,9 +1,7 @@
-package dev.hindsight.sparql;
+package dev.hindsight.algebra;
 
-import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Shape;
+import dev.hindsight.algebra.Tree.Tag;
 import dev.hindsight.core.Term;
-import dev.hindsight.sparql.Tree.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,8 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /** A query with its patterns in canonical order, and its symbols numbered as they then appear. */
-record Canonical(Shape shape, Term[] parameters) {
-  static Canonical of(Algebra root, List<Integer> outputs, List<Term> values) {
+public record Canonical(Shape shape, Term[] parameters) {
+  /** Takes any numbering of slots, and the value of each parameter by its index. */
+  public static Canonical of(Algebra root, List<Integer> outputs, List<Term> values) {
     Map<Long, Integer> parameters = new LinkedHashMap<>();
     Tree sorted = CanonicalOrder.sort(TreeWriter.query(root, outputs));
     Shape shape = TreeReader.shape(renamed(sorted, new HashMap<>(), parameters));

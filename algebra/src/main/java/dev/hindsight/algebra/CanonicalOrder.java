@@ -1,7 +1,9 @@
-package dev.hindsight.sparql;
+package dev.hindsight.algebra;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.hindsight.sparql.Tree.Tag;
+import dev.hindsight.algebra.Tree.Tag;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -78,7 +80,9 @@ final class CanonicalOrder {
 
   private Node node(Tree tree, int depth) {
     if (depth > Tree.MAX_DEPTH) {
-      throw Queries.tooDeep();
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the query chains or nests operators more than " + Tree.MAX_DEPTH + " levels deep");
     }
     boolean variable = tree.tag() == Tag.VARIABLE;
     Symbol symbol =

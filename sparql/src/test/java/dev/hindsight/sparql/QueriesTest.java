@@ -1,0 +1,156 @@
+package dev.hindsight.sparql;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class QueriesTest {
+  private static ParsedQuery parse(String text) {
+    return Queries.parse("PREFIX : <urn:x:> " + text, null);
+  }
+
+  private static void assertSameShape(String first, String second) {
+    assertEquals(parse(first).shape(), parse(second).shape());
+  }
+
+  private static HindsightException refusal(String text) {
+    return assertThrows(HindsightException.class, () -> Queries.parse(text, null));
+  }
+
+  @Test
+  void constantsPrefixesNamesAndOrderDoNotChangeTheShape() {
+    assertSameShape(
+        "SELECT ?a { :d :p ?a . ?a :q 'x' FILTER(?a != :d && ?a > 1) }",
+        "PREFIX e: <urn:x:> SELECT ?z { FILTER(?z > 2.5) ?z e:q 7 { <urn:y> e:p ?z }"
+            + " FILTER(?z != <urn:y>) }");
+  }
+
+  @Test
+  void predicatesLimitsAndRepeatedConstantsDo() {
+    List<String> queries =
+        List.of(
+            "SELECT ?a { :d :p ?a . :e :q ?a }",
+            "SELECT ?a { :d :p ?a . :d :q ?a }",
+            "SELECT ?a { :d :p ?a . :e :r ?a }",
+            "SELECT ?a { :d :p ?a . :e :q ?a } LIMIT 1",
+            "SELECT ?a { :d :p ?a . :e :q ?a } LIMIT 2");
+    assertEquals(5, queries.stream().map(text -> parse(text).shape()).distinct().count());
+  }
+
+  @Test
+  void shuffledPatternsKeepTheirShapeEvenWhenSymmetric() {
+    Random random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      List<String> patterns = new ArrayList<>();
+      for (int i = random.nextInt(12); i >= 0; i--) {
+        patterns.add(
+            "?v%d :p%d ?v%d".formatted(random.nextInt(8), random.nextInt(2), random.nextInt(8)));
+      }
+      String first = "ASK { " + String.join(" . ", patterns) + " }";
+      Collections.shuffle(patterns, random);
+      assertSameShape(first, "ASK { " + String.join(" . ", patterns).replace("?v", "?w") + " }");
+    }
+  }
+
+  @Test
+  void rendersWithNumberedParameters() {
+    ParsedQuery query =
+        parse("SELECT ?n { :a :p+ ?x OPTIONAL { ?x :q ?n FILTER(?n > 3) } } ORDER BY ?n LIMIT 5");
+    assertEquals(
+        """
+        limit 5
+          project ?v0
+            order ?v0
+              optional (?v0 > $2)
+                path $1 (?v2 to ?v3)+ ?v1
+                  ?v2 <urn:x:p> ?v3
+                ?v1 <urn:x:q> ?v0""",
+        ShapeText.render(query.shape()));
+    assertArrayEquals(new Term[] {Term.iri("urn:x:a"), Term.integer(3)}, query.parameters());
+  }
+
+  @Test
+  void longValuesBlocksShareAFewShapes() {
+    Set<Shape> shapes = new HashSet<>();
+    for (int rows = 17; rows < 2100; rows += 37) {
+      String cells =
+          IntStream.range(0, rows).mapToObj(i -> " :n" + i % 50).collect(Collectors.joining());
+      shapes.add(parse("SELECT * { VALUES ?x {" + cells + " } ?x :p ?y }").shape());
+    }
+    assertEquals(8, shapes.size());
+  }
+
+  @Test
+  void errorsNameLineAndColumn() {
+    assertEquals("line 2, column 9: unexpected }", refusal("SELECT * {\n  ?s ?p }").getMessage());
+    for (String text :
+        List.of(
+            "",
+            "SELECT * { ?s x:y ?o }",
+            "ASK { ?s ?p 'a }",
+            "ASK {} \\u12",
+            "ASK { ~ }",
+            "#\\",
+            "SELECT ?x {} GROUP BY ?y",
+            "ASK { LET(?x := 1) }",
+            "ASK {} LIMIT 99999999999999999999")) {
+      assertEquals(ErrorCode.QUERY_SYNTAX, refusal(text).code(), text);
+      assertTrue(refusal(text).getMessage().startsWith("line 1, column "), text);
+    }
+  }
+
+  @Test
+  void deepQueriesAreRefusedAndWideOnesAreNot() {
+    for (String text :
+        List.of(
+            "ASK " + "{".repeat(50_000) + "}".repeat(50_000),
+            "ASK { FILTER(1" + "+?x".repeat(50_000) + ") }",
+            "ASK { ?s <urn:p>" + "/<urn:p>".repeat(200_000) + " ?o }",
+            "ASK {" + " OPTIONAL { ?s ?p ?o }".repeat(600) + "}")) {
+      assertEquals(ErrorCode.LIMIT_EXCEEDED, refusal(text).code());
+    }
+    String wide = "ASK { FILTER(?x = 0" + " || ?x = 1".repeat(5_000) + ") }";
+    assertEquals(2, parse(wide).parameters().length);
+  }
+
+  @Test
+  void damagedShapesAreNeverMisread() {
+    Shape shape =
+        parse(
+                "SELECT DISTINCT ?g (SUM(?n) AS ?t) { VALUES ?g { :g UNDEF } GRAPH ?g { ?s !:p/:q* ?n }"
+                    + " MINUS { SERVICE :e { ?s ?p 1 } } FILTER NOT EXISTS { {} UNION { BIND(1 AS ?b) } } }"
+                    + " GROUP BY ?g ORDER BY DESC(?t) OFFSET 1")
+            .shape();
+    Encoder out = new Encoder();
+    ShapeCodec.write(out, shape);
+    assertEquals(shape.root(), ShapeCodec.read(new Decoder(out.toBytes())).root());
+    Random random = new Random(2);
+    for (int round = 0; round < 20_000; round++) {
+      byte[] bytes = out.toBytes();
+      bytes[random.nextInt(bytes.length)] ^= (byte) (1 + random.nextInt(255));
+      Decoder damaged = new Decoder(bytes);
+      try {
+        assertEquals(shape.root(), ShapeCodec.read(damaged).root());
+      } catch (HindsightException refused) {
+        assertEquals(ErrorCode.CORRUPT, refused.code());
+      }
+    }
+  }
+}
