@@ -1,0 +1,257 @@
+package dev.hindsight.commit;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Timers;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.wire.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Stages and commits writes. It does no I/O of its own, so a simulation can drive it.
+ *
+ * <pre>
+ * split --> stage --> commit --> announce, acknowledge
+ *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
+ *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
+ * </pre>
+ *
+ * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
+ * never to commit. So a write applies at most once.
+ */
+public final class Committer {
+  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long LAST_BACK_OFF_MILLIS = 200;
+
+  /** A catalog older than this is refreshed in the background, to learn of new followers. */
+  private static final long REFRESH_MILLIS = 1_000;
+
+  /** A catalog older than this may give ids that are near the ledger's floor. */
+  private static final long TOO_OLD_MILLIS = 5_000;
+
+  private final Network network;
+  private final LedgerClient ledger;
+  private final Timers timers;
+  private final long origin;
+  private final AtomicLong sequence = new AtomicLong();
+  private final Admission admission = new Admission();
+  private final AtomicBoolean refreshing = new AtomicBoolean();
+  private volatile long refreshedMillis;
+
+  /** The origin must be random. */
+  public Committer(Network network, LedgerClient ledger, Timers timers, long origin) {
+    this.network = network;
+    this.ledger = ledger;
+    this.timers = timers;
+    this.origin = origin;
+    refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;
+  }
+
+  /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
+  public CompletableFuture<Long> commit(Write write) {
+    return commit(write, _ -> {}, PATIENCE_MILLIS);
+  }
+
+  /** {@code addition} may add segments to the write, each time that it is split. */
+  CompletableFuture<Long> commit(Write write, Consumer<SplitWrite> addition, long patienceMillis) {
+    long now = timers.nowMillis();
+    Attempt attempt = new Attempt(write, addition, now + patienceMillis);
+    Catalog known = ledger.latest();
+    if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
+      attempt.refresh();
+      return attempt.result;
+    }
+    if (now - refreshedMillis >= REFRESH_MILLIS && refreshing.compareAndSet(false, true)) {
+      snapshot().whenComplete((_, _) -> refreshing.set(false));
+    }
+    attempt.begin(known, false);
+    return attempt.result;
+  }
+
+  private CompletableFuture<Catalog> snapshot() {
+    long asked = timers.nowMillis();
+    return ledger
+        .snapshot()
+        .thenApply(
+            catalog -> {
+              refreshedMillis = asked;
+              return catalog;
+            });
+  }
+
+  /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
+  static HindsightException notApplied(Throwable failure) {
+    HindsightException cause = HindsightException.of(failure);
+    return cause.code().httpStatus() < 500 || cause.code() == ErrorCode.WRITE_NOT_APPLIED
+        ? cause
+        : new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + cause.getMessage(), cause);
+  }
+
+  /** One write. Its steps follow one another, so it needs no lock. */
+  private final class Attempt {
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+    private final Write write;
+    private final Consumer<SplitWrite> addition;
+    private final long deadlineMillis;
+    private boolean admitted;
+    private int rounds;
+
+    Attempt(Write write, Consumer<SplitWrite> addition, long deadlineMillis) {
+      this.write = write;
+      this.addition = addition;
+      this.deadlineMillis = deadlineMillis;
+    }
+
+    void refresh() {
+      snapshot()
+          .whenComplete(
+              (catalog, failure) -> {
+                if (failure == null) {
+                  begin(catalog, true);
+                } else {
+                  giveUp(failure);
+                }
+              });
+    }
+
+    void begin(Catalog catalog, boolean fresh) {
+      WriteId id = new WriteId(catalog.version(), origin, sequence.incrementAndGet());
+      SplitWrite split;
+      Staging staging;
+      try {
+        split = new SplitWrite(catalog, write);
+        addition.accept(split);
+        staging = new Staging(network, timers, split, id, deadlineMillis);
+        admit(catalog.layout(), staging.stores());
+      } catch (RuntimeException failure) {
+        if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
+          refresh();
+        } else {
+          giveUp(failure);
+        }
+        return;
+      }
+      staging
+          .start()
+          .thenApply(holders -> command(split, id, holders))
+          .whenComplete(
+              (command, failure) -> {
+                if (failure == null) {
+                  submit(staging, command);
+                } else {
+                  staging.discard();
+                  retry(HindsightException.of(failure));
+                }
+              });
+    }
+
+    private void admit(Layout layout, long stores) {
+      if (!admitted) {
+        long bytes = write.quadBytes();
+        admission.enter(layout, stores, bytes);
+        admitted = true;
+        result.whenComplete((_, _) -> admission.leave(stores, bytes));
+      }
+    }
+
+    private Command.Commit command(SplitWrite split, WriteId id, List<Holder> holders) {
+      return new Command.Commit(
+          split.record(id), split.layout().epoch(), holders, write.reads(), write.idempotencyKey());
+    }
+
+    private void submit(Staging staging, Command.Commit command) {
+      ledger
+          .submit(command)
+          .whenComplete(
+              (outcome, failure) -> {
+                if (failure == null) {
+                  conclude(staging, outcome);
+                  return;
+                }
+                HindsightException cause = HindsightException.of(failure);
+                if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
+                    || cause.code() == ErrorCode.OVERLOADED) {
+                  staging.discard();
+                  giveUp(cause);
+                } else {
+                  settle(staging, command.record().id(), cause);
+                }
+              });
+    }
+
+    /** Makes an unknown outcome known, if the ledger can be reached after all. */
+    private void settle(Staging staging, WriteId id, HindsightException cause) {
+      ledger
+          .submit(new Command.Abort(id))
+          .whenComplete(
+              (outcome, _) -> {
+                if (outcome instanceof Outcome.Committed
+                    || (outcome instanceof Outcome.Refused refused
+                        && refused.reason() == Outcome.Reason.ABORTED)) {
+                  conclude(staging, outcome);
+                } else {
+                  unknown(cause.getMessage());
+                }
+              });
+    }
+
+    private void conclude(Staging staging, Outcome outcome) {
+      switch (outcome) {
+        case Outcome.Committed commit -> {
+          try {
+            staging.announce(commit);
+          } finally {
+            result.complete(commit.version());
+          }
+        }
+        case Outcome.Duplicate(long version) -> {
+          staging.discard();
+          result.complete(version);
+        }
+        case Outcome.Refused(Outcome.Reason reason, String message) -> {
+          staging.discard();
+          switch (reason) {
+            case READ_CHANGED -> giveUp(new HindsightException(ErrorCode.CONFLICT, message));
+            case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
+            default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
+          }
+        }
+        default -> unknown("the ledger answered " + outcome);
+      }
+    }
+
+    private void retry(HindsightException cause) {
+      // A first refusal may only mean an old catalog, however long it took to come.
+      if (cause.code() == ErrorCode.OVERLOADED
+          || (timers.nowMillis() >= deadlineMillis
+              && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
+        giveUp(cause);
+      } else if (rounds++ == 0) {
+        refresh();
+      } else {
+        timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
+      }
+    }
+
+    private void giveUp(Throwable cause) {
+      result.completeExceptionally(notApplied(cause));
+    }
+
+    private void unknown(String why) {
+      result.completeExceptionally(
+          new HindsightException(
+              ErrorCode.WRITE_OUTCOME_UNKNOWN, "the write may or may not be applied: " + why));
+    }
+  }
+}

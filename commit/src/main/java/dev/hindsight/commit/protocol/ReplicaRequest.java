@@ -1,0 +1,101 @@
+package dev.hindsight.commit.protocol;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
+public sealed interface ReplicaRequest {
+  /** Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation. */
+  record Stage(WriteId id, Batch batch) implements ReplicaRequest {}
+
+  /**
+   * A hint that a write has committed. It has no reply.
+   *
+   * @param batch for a replica that may not have it
+   */
+  record Notice(Link link, @Nullable Batch batch) implements ReplicaRequest {}
+
+  /** Says that a staged write can never commit. It has no reply. */
+  record Discard(WriteId id) implements ReplicaRequest {}
+
+  /** A part of a segment. The reply to the last part comes once the file is checked and synced. */
+  record Upload(SegmentFile file, long offset, byte[] chunk) implements ReplicaRequest {}
+
+  /** Says that a bulk load still needs its uploads, or that it never will. It has no reply. */
+  record LoadState(long load, boolean running) implements ReplicaRequest {}
+
+  /** Asks a peer for the commits that it applied after a version, and for staged batches. */
+  record Pull(long afterVersion, List<WriteId> wanted) implements ReplicaRequest {}
+
+  /** Asks a peer for a chunk of a bulk load's segment. */
+  record ReadSegment(SegmentFile file, long offset) implements ReplicaRequest {}
+
+  /** Asks a peer to pin a checkpoint at a version or later, and to describe it. */
+  record Borrow(long leastVersion) implements ReplicaRequest {}
+
+  /** Asks for a chunk of one of a borrowed checkpoint's files. */
+  record ReadCheckpoint(long loan, int file, long offset) implements ReplicaRequest {}
+
+  /** The tags are sent: never reuse one. */
+  default byte[] encode(int shard) {
+    Encoder out = new Encoder(256).number(shard);
+    switch (this) {
+      case Stage(WriteId id, Batch batch) -> {
+        id.encode(out.number(0));
+        batch.encode(out);
+      }
+      case Notice notice -> {
+        encodeLink(out.number(1), notice.link());
+        Batch batch = notice.batch();
+        out.bool(batch != null);
+        if (batch != null) {
+          batch.encode(out);
+        }
+      }
+      case Discard(WriteId id) -> id.encode(out.number(2));
+      case Upload(SegmentFile file, long offset, byte[] chunk) -> {
+        file.encode(out.number(3));
+        out.number(offset).bytes(chunk);
+      }
+      case LoadState(long load, boolean running) -> out.number(4).fixed(load).bool(running);
+      case Pull(long after, List<WriteId> wanted) ->
+          out.number(5).number(after).list(wanted, (_, id) -> id.encode(out));
+      case ReadSegment(SegmentFile file, long offset) -> {
+        file.encode(out.number(6));
+        out.number(offset);
+      }
+      case Borrow(long leastVersion) -> out.number(7).number(leastVersion);
+      case ReadCheckpoint(long loan, int file, long offset) ->
+          out.number(8).fixed(loan).number(file).number(offset);
+    }
+    return out.toBytes();
+  }
+
+  /** Reads what follows the shard's id. */
+  static ReplicaRequest decode(Decoder in) {
+    return switch (in.natural()) {
+      case 0 -> new Stage(WriteId.decode(in), Batch.decode(in));
+      case 1 -> new Notice(decodeLink(in), in.bool() ? Batch.decode(in) : null);
+      case 2 -> new Discard(WriteId.decode(in));
+      case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
+      case 4 -> new LoadState(in.fixed(), in.bool());
+      case 5 -> new Pull(in.number(), in.list(WriteId::decode));
+      case 6 -> new ReadSegment(SegmentFile.decode(in), in.number());
+      case 7 -> new Borrow(in.number());
+      case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
+      default -> throw Decoder.malformed("unknown request to a replica");
+    };
+  }
+
+  static void encodeLink(Encoder out, Link link) {
+    link.id().encode(out.number(link.version()).number(link.previous()));
+  }
+
+  static Link decodeLink(Decoder in) {
+    return new Link(in.number(), in.number(), WriteId.decode(in));
+  }
+}

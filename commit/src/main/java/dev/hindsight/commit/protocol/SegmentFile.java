@@ -1,0 +1,55 @@
+package dev.hindsight.commit.protocol;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/**
+ * Names one segment of a bulk load, and its content.
+ *
+ * @param load random, and the same for all files of one load
+ * @param checksum the CRC-32C of the whole file
+ */
+public record SegmentFile(long load, int number, long length, long checksum) {
+  /** How much of a file travels in one message. */
+  public static final int CHUNK_BYTES = 512 << 10;
+
+  private static final int READ_BYTES = 64 << 10;
+
+  /** Describes a file by reading it. */
+  public static SegmentFile of(long load, int number, Path file) throws IOException {
+    try (CheckedInputStream input =
+        new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+      byte[] buffer = new byte[READ_BYTES];
+      long length = 0;
+      for (int read = 0; read >= 0; read = input.read(buffer)) {
+        length += read;
+      }
+      return new SegmentFile(load, number, length, input.getChecksum().getValue());
+    }
+  }
+
+  /** Reads the chunk of any file that starts at an offset. It is short only at the end. */
+  public static byte[] readChunk(Path file, long offset) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, CHUNK_BYTES)];
+      new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
+      return chunk;
+    }
+  }
+
+  void encode(Encoder out) {
+    out.fixed(load).number(number).number(length).number(checksum);
+  }
+
+  static SegmentFile decode(Decoder in) {
+    return new SegmentFile(in.fixed(), in.natural(), in.number(), in.number());
+  }
+}
