@@ -81,12 +81,9 @@ final class Uploads {
       }
     }
     CompletableFuture<?> all = CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));
+    unfinished.removeIf(CompletableFuture::isDone);
     unfinished.add(all);
-    all.whenComplete(
-        (_, _) -> {
-          unfinished.remove(all);
-          delete(path);
-        });
+    all.whenComplete((_, _) -> delete(path));
     Fiber.await(majority);
     return file;
   }

@@ -1,0 +1,143 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica has heard of and not yet applied: batches, by write id, and the links that order
+ * them. Either may come first, from anyone, any number of times. For one thread at a time.
+ */
+final class Backlog {
+  private static final long FULL_BYTES = 16 << 20;
+  private static final int MAX_LINKS = 16_384;
+  private static final int MAX_WANTED = 1_024;
+
+  private final ShardDisk disk;
+  private final Map<WriteId, Batch> batches = new HashMap<>();
+  private final TreeMap<Long, Link> linksByPrevious = new TreeMap<>();
+  private long bytes;
+  private long applied;
+  private long newest;
+
+  Backlog(ShardDisk disk) {
+    this.disk = disk;
+    applied = disk.applied();
+    newest = applied;
+    disk.takeStaged().forEach(this::hold);
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  /** Whether a commit is known to exist that has not been applied. */
+  boolean isBehind() {
+    return newest > applied;
+  }
+
+  boolean isFull() {
+    return bytes >= FULL_BYTES;
+  }
+
+  void heardOf(long commit) {
+    newest = Math.max(newest, commit);
+  }
+
+  void hold(WriteId id, Batch batch) {
+    if (batches.putIfAbsent(id, batch) == null) {
+      bytes += batch.weight();
+    }
+  }
+
+  /** Notes a commit, and its batch if that came along. */
+  void learn(Link link, @Nullable Batch batch) {
+    if (link.version() <= applied) {
+      drop(link.id());
+      return;
+    }
+    heardOf(link.version());
+    linksByPrevious.put(link.previous(), link);
+    if (linksByPrevious.size() > MAX_LINKS) {
+      linksByPrevious.pollLastEntry();
+    }
+    if (batch != null) {
+      hold(link.id(), batch);
+    }
+  }
+
+  boolean knowsNextLink() {
+    return linksByPrevious.containsKey(applied);
+  }
+
+  /** The commit that directly follows the last one applied, if all of it is here. */
+  @Nullable Commit next() {
+    Link link = linksByPrevious.get(applied);
+    Batch batch = link == null ? null : batches.get(link.id());
+    return link == null || batch == null ? null : new Commit(link, batch);
+  }
+
+  /** The first committed writes whose batches are not here. */
+  List<WriteId> wanted() {
+    return linksByPrevious.values().stream()
+        .map(Link::id)
+        .filter(id -> !batches.containsKey(id))
+        .limit(MAX_WANTED)
+        .toList();
+  }
+
+  /** As many of some batches as are here and fit in an answer to a peer. */
+  List<LogEntry.Staged> find(List<WriteId> ids) {
+    List<LogEntry.Staged> found = new ArrayList<>();
+    long weight = 0;
+    for (WriteId id : ids) {
+      Batch batch = batches.get(id);
+      if (batch != null && weight < Pulled.FULL_BYTES) {
+        found.add(new LogEntry.Staged(id, batch));
+        weight += batch.weight();
+      }
+    }
+    return found;
+  }
+
+  void applied(Link link) {
+    applied = link.version();
+    linksByPrevious.remove(link.previous());
+    forget(link.id());
+  }
+
+  /** Moves to the version of a copy that has replaced the stored data. */
+  void jump(long version) {
+    applied = version;
+    heardOf(version);
+    Map<Long, Link> passed = linksByPrevious.headMap(version);
+    passed.values().forEach(link -> drop(link.id()));
+    passed.clear();
+  }
+
+  /** Drops the batches that can never commit, unless one may be among the unapplied commits. */
+  void dropOrphans(ShardCommits state) {
+    if (applied >= state.lastCommit()) {
+      batches.keySet().stream().filter(state::isOrphan).toList().forEach(this::drop);
+    }
+  }
+
+  void drop(WriteId id) {
+    if (forget(id)) {
+      disk.drop(id);
+    }
+  }
+
+  private boolean forget(WriteId id) {
+    Batch batch = batches.remove(id);
+    bytes -= batch == null ? 0 : batch.weight();
+    return batch != null;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one shard running on this node. Its thread opens the folder, starts an incarnation, does
+ * the periodic duties, and starts all over after damage or any other failure: a repair is a start.
+ */
+final class HostedShard {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
+  private static final long ROUND_MILLIS = 2_000;
+  private static final long LAST_BACK_OFF_MILLIS = 5_000;
+
+  /** One incarnation and its open folder. */
+  record Life(Replica replica, LocalShard disk) {}
+
+  private final Surroundings world;
+  private final Path folder;
+  private final int shard;
+  private final CompletableFuture<HindsightException> stopping = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private Layout layout;
+  private volatile @Nullable Life life;
+  private volatile String trouble = "opening";
+
+  HostedShard(Surroundings world, Path folder, Layout layout, int shard) {
+    this.world = world;
+    this.folder = folder;
+    this.layout = layout;
+    this.shard = shard;
+  }
+
+  void start() {
+    Thread.ofPlatform().daemon().name("shard-" + shard).start(this::run);
+  }
+
+  /** Null while the folder is being opened. */
+  @Nullable Life life() {
+    return life;
+  }
+
+  synchronized void place(Layout next) {
+    layout = next;
+    Life current = life;
+    if (current != null) {
+      current.replica().place(next);
+    }
+  }
+
+  /** Completes once the folder is closed. */
+  synchronized CompletableFuture<Boolean> stop() {
+    stopping.complete(new HindsightException(ErrorCode.NOT_READY, "the replica is stopping"));
+    Life current = life;
+    if (current != null) {
+      current.replica().stop(stopping.join());
+    }
+    return stopped;
+  }
+
+  /** Whether it has been split, so that only old snapshots and its children still read it. */
+  boolean isRetired() {
+    return placement().retired();
+  }
+
+  ShardStatus status() {
+    Life current = life;
+    if (current == null) {
+      return new ShardStatus(shard, trouble, 0, 0);
+    }
+    String state =
+        switch (current.replica().state()) {
+          case JOINING -> "joining";
+          case CATCHING_UP -> "catching up";
+          case SERVING -> ShardStatus.SERVING;
+          case ENDED -> "opening";
+        };
+    return new ShardStatus(
+        shard, state, current.disk().applied(), current.disk().store().diskBytes());
+  }
+
+  private void run() {
+    long backOffMillis = 0;
+    while (!completes(stopping, backOffMillis)) {
+      long began = world.timers().nowMillis();
+      HindsightException cause;
+      try {
+        cause = live();
+      } catch (IOException | RuntimeException | Error failure) {
+        cause = HindsightException.of(failure);
+      }
+      if (!stopping.isDone()) {
+        trouble = "failed: " + cause.getMessage();
+        LOG.warn("shard {} starts again: {}", shard, cause.getMessage(), cause.getCause());
+      }
+      boolean lasted = world.timers().nowMillis() - began > LAST_BACK_OFF_MILLIS;
+      backOffMillis = lasted ? 0 : Math.clamp(2 * backOffMillis, 50, LAST_BACK_OFF_MILLIS);
+    }
+    stopped.complete(true);
+  }
+
+  /** Runs one incarnation, and returns what ended it. */
+  private HindsightException live() throws IOException {
+    try (LocalShard disk = new LocalShard(folder, placement(), world.network())) {
+      Replica replica = begin(disk);
+      try {
+        // Replicas that start together would otherwise all call on the ledger at once.
+        long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
+        for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
+          replica.tick();
+          maintain(disk, replica);
+        }
+        return disk.failure().getNow(replica.ended().join());
+      } finally {
+        life = null;
+        replica.stop(new HindsightException(ErrorCode.NOT_READY, "the replica is starting again"));
+        replica.ended().join();
+      }
+    }
+  }
+
+  private synchronized Shard placement() {
+    return layout.shard(shard);
+  }
+
+  private synchronized Replica begin(LocalShard disk) {
+    Replica replica = new Replica(world, layout, shard, disk, new SecureRandom().nextLong());
+    disk.failure().thenAccept(replica::stop);
+    life = new Life(replica, disk);
+    if (stopping.isDone()) {
+      replica.stop(stopping.join());
+    }
+    replica.start();
+    return replica;
+  }
+
+  private void maintain(LocalShard disk, Replica replica) {
+    try {
+      disk.maintain(replica.state() == Replica.State.SERVING);
+    } catch (IOException | HindsightException failure) {
+      LOG.warn("shard {} could not tidy its folder: {}", shard, failure.getMessage());
+    }
+  }
+
+  /** Waits for a future that never fails. */
+  static boolean completes(CompletableFuture<?> future, long millis) {
+    try {
+      future.get(millis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException | InterruptedException | ExecutionException notYet) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the layout on a thread of its own: starts shards, and stops and deletes those it lost.
+ */
+final class Hosting implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
+  private static final String PREFIX = "shard-";
+  private static final long LAYOUT_WAIT_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 100;
+
+  /** Queries that began before a split still read the parent. */
+  private static final long PARENT_GRACE_MILLIS = 60_000;
+
+  private final Surroundings world;
+  private final Path folder;
+  private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+  /** By shard id. Replaced, never changed, so that readers need no lock. */
+  private volatile @Nullable HostedShard[] shards = new HostedShard[0];
+
+  private volatile long epoch = -1;
+
+  Hosting(Surroundings world, Path folder) {
+    this.world = world;
+    this.folder = folder;
+  }
+
+  void start() {
+    Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
+  }
+
+  boolean knowsLayout() {
+    return epoch >= 0;
+  }
+
+  @Nullable HostedShard get(int shard) {
+    @Nullable HostedShard[] known = shards;
+    return shard >= 0 && shard < known.length ? known[shard] : null;
+  }
+
+  Stream<HostedShard> all() {
+    return IntStream.range(0, shards.length).boxed().flatMap(id -> Stream.ofNullable(get(id)));
+  }
+
+  private void run() {
+    for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
+      try {
+        Layout layout = Fiber.await(world.ledger().layout(epoch, LAYOUT_WAIT_MILLIS));
+        if (layout.epoch() >= epoch) {
+          host(layout);
+          if (!unwanted(layout).isEmpty()) {
+            // That layout may be old, and deleting cannot be undone.
+            evict(Fiber.await(world.ledger().snapshot()).layout());
+          }
+        }
+      } catch (HindsightException unreachable) {
+        LOG.debug("no layout yet: {}", unreachable.getMessage());
+      } catch (IOException failure) {
+        LOG.warn("a dropped shard's folder stays for now: {}", failure.toString());
+      }
+    }
+  }
+
+  private synchronized void host(Layout layout) {
+    if (closed.isDone() || layout.epoch() <= epoch) {
+      return;
+    }
+    @Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
+    for (Shard shard : layout.shardsOn(world.network().self())) {
+      HostedShard hosted = next[shard.id()];
+      if (hosted != null) {
+        hosted.place(layout);
+      } else if (!shard.retired()
+          || Files.exists(folderOf(shard.id()))
+          || !hasHeirHere(layout, shard)) {
+        hosted = new HostedShard(world, folderOf(shard.id()), layout, shard.id());
+        hosted.start();
+        next[shard.id()] = hosted;
+      }
+    }
+    shards = next;
+    epoch = layout.epoch();
+  }
+
+  private boolean hasHeirHere(Layout layout, Shard shard) {
+    return childrenOf(layout, shard)
+        .anyMatch(child -> Files.exists(folderOf(child.id())) || hasHeirHere(layout, child));
+  }
+
+  private static Stream<Shard> childrenOf(Layout layout, Shard shard) {
+    return layout.shards().stream().filter(child -> child.parent() == shard.id());
+  }
+
+  private List<Shard> unwanted(Layout layout) {
+    return layout.shards().stream()
+        .filter(shard -> get(shard.id()) != null || Files.exists(folderOf(shard.id())))
+        .filter(shard -> !isHere(shard) || isPastGrace(layout, shard))
+        .toList();
+  }
+
+  private boolean isHere(Shard shard) {
+    return shard.nodes().contains(world.network().self());
+  }
+
+  private boolean isPastGrace(Layout layout, Shard shard) {
+    if (!isSuperseded(layout, shard)) {
+      supersededAtMillis.remove(shard.id());
+      return false;
+    }
+    long now = world.timers().nowMillis();
+    return now - supersededAtMillis.computeIfAbsent(shard.id(), _ -> now) >= PARENT_GRACE_MILLIS;
+  }
+
+  /** Whether a split shard's content is durable here in all the children that this node has. */
+  private boolean isSuperseded(Layout layout, Shard shard) {
+    return shard.retired()
+        && childrenOf(layout, shard)
+            .filter(this::isHere)
+            .allMatch(child -> isServing(child) || isSuperseded(layout, child));
+  }
+
+  private boolean isServing(Shard shard) {
+    HostedShard hosted = get(shard.id());
+    return hosted != null && hosted.status().isServing();
+  }
+
+  private synchronized void evict(Layout layout) throws IOException {
+    host(layout);
+    for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(layout)) {
+      HostedShard hosted = get(shard.id());
+      if (hosted != null) {
+        @Nullable HostedShard[] next = shards.clone();
+        next[shard.id()] = null;
+        shards = next;
+        hosted.stop().join();
+      }
+      LOG.info("deleting shard {}, which this node no longer holds", shard.id());
+      Folders.delete(folderOf(shard.id()));
+    }
+  }
+
+  private Path folderOf(int shard) {
+    return folder.resolve(PREFIX + shard);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed.complete(true);
+    all().map(HostedShard::stop).toList().forEach(CompletableFuture::join);
+  }
+}

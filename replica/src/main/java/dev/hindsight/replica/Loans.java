@@ -1,0 +1,102 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.commit.protocol.Timers;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Checkpoints that are pinned while peers copy them. For any thread; methods may block. */
+final class Loans implements AutoCloseable {
+  private static final int MAX_LOANS = 16;
+  private static final long LEASE_MILLIS = 30_000;
+
+  /** What a borrower is told. */
+  record Offer(long loan, long version, byte[] manifest, List<Item> files) {
+    byte[] encode() {
+      return new Encoder()
+          .fixed(loan)
+          .number(version)
+          .bytes(manifest)
+          .list(files, (out, file) -> out.string(file.name()).number(file.length()))
+          .toBytes();
+    }
+
+    static Offer decode(byte[] reply) {
+      Decoder in = new Decoder(reply);
+      return new Offer(
+          in.fixed(), in.number(), in.bytes(), in.list(_ -> new Item(in.string(), in.number())));
+    }
+  }
+
+  /** One file of a checkpoint. */
+  record Item(String name, long length) {
+    Item {
+      if (!name.matches("\\w[\\w.-]*")) {
+        throw Decoder.malformed("a checkpoint's file is called '" + name + "'");
+      }
+    }
+  }
+
+  private record Loan(Checkpoint checkpoint, long expiryMillis) {
+    static Loan fresh(Checkpoint checkpoint) {
+      return new Loan(checkpoint, Timers.SYSTEM.nowMillis() + LEASE_MILLIS);
+    }
+  }
+
+  private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
+
+  Offer lend(ShardStore store, long leastVersion) throws IOException {
+    if (store.appliedVersion() < leastVersion || loans.size() >= MAX_LOANS) {
+      throw new HindsightException(ErrorCode.NOT_READY, "that replica has no copy to give yet");
+    }
+    Checkpoint checkpoint = store.checkpoint();
+    long id = ThreadLocalRandom.current().nextLong();
+    loans.put(id, Loan.fresh(checkpoint));
+    List<Item> files = new ArrayList<>();
+    for (Path file : checkpoint.files()) {
+      files.add(new Item(file.getFileName().toString(), Files.size(file)));
+    }
+    return new Offer(id, checkpoint.version(), checkpoint.manifest(), files);
+  }
+
+  byte[] read(ReplicaRequest.ReadCheckpoint request) throws IOException {
+    Loan loan = loans.computeIfPresent(request.loan(), (_, old) -> Loan.fresh(old.checkpoint()));
+    if (loan == null) {
+      throw new HindsightException(ErrorCode.NOT_READY, "that checkpoint is no longer pinned");
+    }
+    return SegmentFile.readChunk(loan.checkpoint().files().get(request.file()), request.offset());
+  }
+
+  /** Ends the loans that have gone unused, and says whether any is left. */
+  boolean expire() {
+    endBefore(Timers.SYSTEM.nowMillis());
+    return !loans.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    endBefore(Long.MAX_VALUE);
+  }
+
+  private void endBefore(long millis) {
+    loans.forEach(
+        (id, loan) -> {
+          if (loan.expiryMillis() <= millis && loans.remove(id, loan)) {
+            loan.checkpoint().close();
+          }
+        });
+  }
+}

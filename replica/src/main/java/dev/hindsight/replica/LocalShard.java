@@ -1,0 +1,256 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's folder: {@link DataFolders data}, the {@link StagingLog} and the {@link SegmentShelf}.
+ */
+final class LocalShard implements ShardDisk, AutoCloseable {
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  /** A larger batch would hold up the event loop that brought its hint. */
+  private static final int INLINE_BYTES = 16 << 10;
+
+  private static final int ROUNDS_PER_LOG_SCRUB = 5;
+
+  private final Shard shard;
+  private final Peers peers;
+  private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
+  private final Loans loans = new Loans();
+  private final SegmentShelf shelf;
+  private final DataFolders data;
+  private final StagingLog log;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
+  private Map<WriteId, Batch> staged = new HashMap<>();
+  private int rounds;
+
+  /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
+  LocalShard(Path folder, Shard shard, Network network) throws IOException {
+    this.shard = shard;
+    peers = new Peers(network);
+    shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
+    data = new DataFolders(folder, failure::complete);
+    try {
+      log = new StagingLog(folder.resolve("log"), this::replay);
+    } catch (IOException | RuntimeException cause) {
+      data.close();
+      throw cause;
+    }
+    staged.forEach((id, batch) -> pin(id, batch));
+  }
+
+  private void replay(LogEntry entry) {
+    switch (entry) {
+      case LogEntry.Staged(WriteId id, Batch batch) -> staged.put(id, batch);
+      case LogEntry.Dropped(WriteId id) -> staged.remove(id);
+      case LogEntry.Applied(Commit commit) -> {
+        if (commit.link().previous() == applied() && hasFiles(commit.batch())) {
+          store(commit);
+        }
+        staged.remove(commit.link().id());
+      }
+    }
+  }
+
+  private boolean hasFiles(Batch batch) {
+    try {
+      shelf.obtain(batch.files(), List.of());
+      return true;
+    } catch (IOException | HindsightException missing) {
+      return false;
+    }
+  }
+
+  private void pin(WriteId id, Batch batch) {
+    if (batch.hasFiles()) {
+      shelf.pin(id, batch.files());
+    }
+  }
+
+  /** Completes with the cause once the folder must be opened anew. */
+  CompletableFuture<HindsightException> failure() {
+    return failure;
+  }
+
+  ShardStore store() {
+    return data.store();
+  }
+
+  @Override
+  public long applied() {
+    return store().appliedVersion();
+  }
+
+  @Override
+  public Map<WriteId, Batch> takeStaged() {
+    Map<WriteId, Batch> taken = staged;
+    staged = Map.of();
+    return taken;
+  }
+
+  @Override
+  public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
+    if (!batch.hasFiles()) {
+      return logStaged(id, batch);
+    }
+    pin(id, batch);
+    return Blocking.run(threads, () -> shelf.obtain(batch.files(), nodes))
+        .thenCompose(_ -> logStaged(id, batch));
+  }
+
+  private CompletableFuture<Void> logStaged(WriteId id, Batch batch) {
+    log.append(new LogEntry.Staged(id, batch));
+    return log.sync();
+  }
+
+  @Override
+  public void drop(WriteId id) {
+    log.append(new LogEntry.Dropped(id));
+    shelf.unpin(id);
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(Commit commit, List<String> nodes) {
+    Batch batch = commit.batch();
+    if (!batch.hasFiles() && batch.change().length <= INLINE_BYTES && !log.isFull()) {
+      storeAndLog(commit);
+      return DONE;
+    }
+    pin(commit.link().id(), batch);
+    return Blocking.run(
+        threads,
+        () -> {
+          if (log.isFull()) {
+            Fiber.await(log.sync());
+          }
+          if (batch.hasFiles()) {
+            shelf.obtain(batch.files(), nodes);
+          }
+          storeAndLog(commit);
+          shelf.unpin(commit.link().id());
+        });
+  }
+
+  private void storeAndLog(Commit commit) {
+    try {
+      store(commit);
+      log.append(new LogEntry.Applied(commit));
+    } catch (RuntimeException | Error cause) {
+      failure.complete(HindsightException.of(cause));
+      throw cause;
+    }
+  }
+
+  private void store(Commit commit) {
+    Batch batch = commit.batch();
+    Change change = Change.decode(new Decoder(batch.change()));
+    if (batch.hasFiles()) {
+      change =
+          change.withSegments(
+              batch.subtracted().stream().map(shelf::path).toList(),
+              batch.added().stream().map(shelf::path).toList());
+    }
+    store().apply(commit.link().version(), change);
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return log.sync();
+  }
+
+  @Override
+  public CompletableFuture<List<Commit>> history(long afterVersion) {
+    return log.history(afterVersion).whenComplete((_, cause) -> noteDamage(cause));
+  }
+
+  @Override
+  public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
+    return Blocking.run(threads, () -> data.copy(peers, node, source, leastVersion, shard));
+  }
+
+  CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
+    return Blocking.run(threads, () -> shelf.receive(upload));
+  }
+
+  void keep(ReplicaRequest.LoadState load) {
+    shelf.keep(load.load(), load.running());
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadSegment request) {
+    return Blocking.call(threads, () -> shelf.read(request.file(), request.offset()));
+  }
+
+  CompletableFuture<byte[]> lend(ReplicaRequest.Borrow request) {
+    return Blocking.call(threads, () -> loans.lend(store(), request.leastVersion()).encode());
+  }
+
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {
+    return Blocking.call(threads, () -> loans.read(request));
+  }
+
+  /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
+  void maintain(boolean caughtUp) throws IOException {
+    try {
+      store().scrub();
+      if (caughtUp) {
+        data.deleteReplaced();
+      }
+      // A peer that is copying will want the history that follows its checkpoint.
+      if (!loans.expire()) {
+        shelf.sweep(() -> store().flush());
+        if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
+          if (!Fiber.await(log.trim(store().durableVersion()))) {
+            Fiber.await(log.trim(store().flush()));
+          }
+          Fiber.await(log.scrub());
+        }
+      }
+    } catch (HindsightException cause) {
+      noteDamage(cause);
+      throw cause;
+    }
+  }
+
+  private void noteDamage(@Nullable Throwable cause) {
+    if (cause != null && HindsightException.of(cause).code() == ErrorCode.CORRUPT) {
+      failure.complete(HindsightException.of(cause));
+    }
+  }
+
+  /** Waits until nothing more is written to the folder. */
+  @Override
+  public void close() throws IOException {
+    peers.stop();
+    threads.close();
+    loans.close();
+    try {
+      // If the log is what was damaged, the data may be the only record of the latest commits.
+      if (failure.isDone() && !store().failure().isDone()) {
+        store().flush();
+      }
+    } finally {
+      data.close();
+      log.close();
+    }
+  }
+}

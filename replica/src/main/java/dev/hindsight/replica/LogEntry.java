@@ -1,0 +1,40 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/** A record of the staging log: a tag and the fields in order. */
+sealed interface LogEntry {
+  record Staged(WriteId id, Batch batch) implements LogEntry {}
+
+  /** It repeats the batch, so that a shard's history reads in one pass. */
+  record Applied(Commit commit) implements LogEntry {}
+
+  record Dropped(WriteId id) implements LogEntry {}
+
+  /** The tags are stored: never reuse one. */
+  default byte[] encode() {
+    Encoder out = new Encoder(256);
+    switch (this) {
+      case Staged(WriteId id, Batch batch) -> {
+        id.encode(out.number(0));
+        batch.encode(out);
+      }
+      case Applied(Commit commit) -> commit.encode(out.number(1));
+      case Dropped(WriteId id) -> id.encode(out.number(2));
+    }
+    return out.toBytes();
+  }
+
+  static LogEntry decode(byte[] payload) {
+    Decoder in = new Decoder(payload);
+    return switch (in.natural()) {
+      case 0 -> new Staged(WriteId.decode(in), Batch.decode(in));
+      case 1 -> new Applied(Commit.decode(in));
+      case 2 -> new Dropped(WriteId.decode(in));
+      default -> throw Decoder.malformed("unknown kind of log record");
+    };
+  }
+}

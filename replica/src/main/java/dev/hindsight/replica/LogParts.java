@@ -1,0 +1,179 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The files of a staging log, oldest first, and what each is needed for. For one thread. */
+final class LogParts implements AutoCloseable {
+  static final long KEPT_BYTES = 16 << 20;
+
+  private static final int PART_BYTES = 2 << 20;
+  private static final int MAX_PARTS = 64;
+  private static final int INDEX_STEP_BYTES = 16 << 10;
+
+  /** An entry and its encoding. */
+  record Encoded(LogEntry entry, byte[] payload) {}
+
+  private static final class Part {
+    final long number;
+    long newestVersion;
+    int indexedOffset = -INDEX_STEP_BYTES;
+
+    Part(long number) {
+      this.number = number;
+    }
+  }
+
+  private record Position(long part, int offset) {}
+
+  private record Stored(Part part, LogFile file) {}
+
+  private final Path folder;
+  private final TreeMap<Long, Stored> parts = new TreeMap<>();
+  private final Map<WriteId, Long> partsOfStaged = new HashMap<>();
+
+  /** Where some commits are, by the version before them. Each unbroken stretch has its first. */
+  private final TreeMap<Long, Position> index = new TreeMap<>();
+
+  private long lastVersion = -1;
+  private long lastNumber;
+  private long lastVerified;
+  private @Nullable Stored writing;
+
+  /** Passes on every record that has survived, in order. */
+  LogParts(Path folder, Consumer<LogEntry> replay) throws IOException {
+    this.folder = Folders.create(folder);
+    try {
+      for (Path path : Folders.list(folder)) {
+        String name = path.getFileName().toString();
+        if (name.matches("\\d{12}\\.log")) {
+          lastNumber = Long.parseLong(name.substring(0, 12));
+          Part part = new Part(lastNumber);
+          LogFile file =
+              LogFile.replay(
+                  path,
+                  (offset, payload) -> {
+                    LogEntry entry = LogEntry.decode(payload);
+                    note(part, offset, entry);
+                    replay.accept(entry);
+                    return true;
+                  });
+          parts.put(part.number, new Stored(part, file));
+        }
+      }
+    } catch (IOException | RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  /** Writes and syncs. After a failure the same entries may be written again, to a new file. */
+  void append(List<Encoded> entries) throws IOException {
+    Stored target = writing;
+    writing = null;
+    if (target == null || target.file().length() >= PART_BYTES) {
+      Part part = new Part(++lastNumber);
+      target = new Stored(part, LogFile.create(folder.resolve("%012d.log".formatted(part.number))));
+      parts.put(part.number, target);
+    }
+    int offset = target.file().length();
+    try {
+      target.file().append(entries.stream().map(Encoded::payload).toList());
+    } catch (IOException failure) {
+      if (target.file().isEmpty()) {
+        parts.remove(target.part().number);
+        target.file().delete();
+      }
+      throw failure;
+    }
+    writing = target;
+    for (Encoded encoded : entries) {
+      note(target.part(), offset, encoded.entry());
+      offset += LogFile.framedLength(encoded.payload());
+    }
+  }
+
+  private void note(Part part, int offset, LogEntry entry) {
+    switch (entry) {
+      case LogEntry.Staged staged -> partsOfStaged.put(staged.id(), part.number);
+      case LogEntry.Dropped dropped -> partsOfStaged.remove(dropped.id());
+      case LogEntry.Applied(Commit(var link, _)) -> {
+        partsOfStaged.remove(link.id());
+        if (link.previous() != lastVersion || offset - part.indexedOffset >= INDEX_STEP_BYTES) {
+          index.put(link.previous(), new Position(part.number, offset));
+          part.indexedOffset = offset;
+        }
+        lastVersion = link.version();
+        part.newestVersion = Math.max(part.newestVersion, lastVersion);
+      }
+    }
+  }
+
+  /** Passes on entries from shortly before the commit that follows a version, while it says so. */
+  void scan(long afterVersion, Predicate<LogEntry> visitor) throws IOException {
+    Map.Entry<Long, Position> start = index.floorEntry(afterVersion);
+    if (start == null) {
+      return;
+    }
+    int offset = start.getValue().offset();
+    for (Stored stored : parts.tailMap(start.getValue().part()).values()) {
+      if (!stored.file().scan(offset, (_, payload) -> visitor.test(LogEntry.decode(payload)))) {
+        return;
+      }
+      offset = 0;
+    }
+  }
+
+  /**
+   * Deletes the oldest files while the log is over its size, unless they hold a staged batch.
+   *
+   * @return false if it had to stop at a commit above {@code durableVersion}
+   */
+  boolean trim(long durableVersion) throws IOException {
+    long bytes = parts.values().stream().mapToLong(stored -> stored.file().length()).sum();
+    while (parts.size() > MAX_PARTS || (parts.size() > 1 && bytes > KEPT_BYTES)) {
+      Stored oldest = parts.firstEntry().getValue();
+      long number = oldest.part().number;
+      if (oldest.part().newestVersion > durableVersion) {
+        return false;
+      }
+      if (partsOfStaged.containsValue(number)) {
+        break;
+      }
+      bytes -= oldest.file().length();
+      parts.remove(number);
+      index.values().removeIf(position -> position.part() == number);
+      oldest.file().delete();
+    }
+    return true;
+  }
+
+  /** Checks that every file is in place, and reads the next one through. */
+  void scrub() throws IOException {
+    for (Stored stored : parts.values()) {
+      stored.file().verifyInPlace();
+    }
+    Map.Entry<Long, Stored> next = parts.higherEntry(lastVerified);
+    next = next == null ? parts.firstEntry() : next;
+    if (next != null) {
+      lastVerified = next.getKey();
+      next.getValue().file().scan(0, (_, _) -> true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Stored stored : parts.values()) {
+      stored.file().close();
+    }
+  }
+}

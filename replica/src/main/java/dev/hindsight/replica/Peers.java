@@ -1,0 +1,51 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongFunction;
+
+/** Blocking requests to other replicas, for moving files. */
+final class Peers {
+  private static final long ANSWER_MILLIS = 30_000;
+
+  private final Network network;
+  private volatile boolean stopped;
+
+  Peers(Network network) {
+    this.network = network;
+  }
+
+  byte[] ask(String node, int shard, ReplicaRequest request) {
+    if (stopped) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
+    }
+    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), ANSWER_MILLIS));
+  }
+
+  /** Fills a new file from the answers to a request for each offset. The caller checks it. */
+  void download(
+      String node, int shard, LongFunction<ReplicaRequest> chunkAt, long length, Path target)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (long offset = 0; offset < length; offset += SegmentFile.CHUNK_BYTES) {
+        Folders.write(channel, ask(node, shard, chunkAt.apply(offset)), offset);
+      }
+    }
+  }
+
+  /** Makes running downloads fail at their next chunk. */
+  void stop() {
+    stopped = true;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A peer's answer to a pull.
+ *
+ * @param applied how far the peer is. If that is past the version asked for and there are no
+ *     commits, it has forgotten them
+ */
+record Pulled(long applied, List<Commit> commits, List<LogEntry.Staged> staged) {
+  /** An answer stops growing once its commits, or its staged batches, weigh this much. */
+  static final int FULL_BYTES = 1 << 20;
+
+  byte[] encode() {
+    Encoder out = new Encoder().number(applied).list(commits, (to, commit) -> commit.encode(to));
+    for (LogEntry.Staged entry : staged) {
+      entry.id().encode(out);
+      entry.batch().encode(out);
+    }
+    return out.toBytes();
+  }
+
+  static Pulled decode(byte[] reply) {
+    Decoder in = new Decoder(reply);
+    Pulled pulled = new Pulled(in.number(), in.list(Commit::decode), new ArrayList<>());
+    while (in.hasMore()) {
+      pulled.staged.add(new LogEntry.Staged(WriteId.decode(in), Batch.decode(in)));
+    }
+    return pulled;
+  }
+}

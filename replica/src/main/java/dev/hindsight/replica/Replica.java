@@ -1,0 +1,296 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.Outcome;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * One incarnation of one copy of a shard. Its methods are for any thread.
+ *
+ * <pre>
+ * JOINING --incarnation--> CATCHING_UP --applied that far--> SERVING
+ *    any state --stop, damage, or a newer incarnation--> ENDED
+ * </pre>
+ *
+ * <p>It answers peers in every state but the last. A start or a repair makes a new object.
+ */
+final class Replica {
+  enum State {
+    JOINING,
+    CATCHING_UP,
+    SERVING,
+    ENDED
+  }
+
+  private static final long JOIN_RETRY_MILLIS = 100;
+  private static final long READER_WAIT_MILLIS = 5_000;
+  private static final int MAX_READERS = 16_384;
+
+  private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
+
+  private final Surroundings world;
+  private final int shard;
+  private final ShardDisk disk;
+  private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
+  private final Backlog backlog;
+  private final CatchUp catchUp;
+  private final PriorityQueue<Reader> readers =
+      new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
+  private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
+  private final long nonce;
+  private final long appliedAtStart;
+  private long incarnation;
+  private long servesFrom;
+  private long reported = -1;
+  private boolean reporting;
+  private volatile State state = State.JOINING;
+
+  /** The last commit applied while serving, and otherwise -1. */
+  private volatile long readable = -1;
+
+  /** The nonce must be random. */
+  Replica(Surroundings world, Layout layout, int shard, ShardDisk disk, long nonce) {
+    this.world = world;
+    this.shard = shard;
+    this.disk = disk;
+    this.nonce = nonce;
+    appliedAtStart = disk.applied();
+    backlog = new Backlog(disk);
+    catchUp = new CatchUp(world, layout, shard, disk, backlog, serial, this::publish);
+  }
+
+  void start() {
+    serial.execute(this::join);
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Completes with the reason once this incarnation is over. */
+  CompletableFuture<HindsightException> ended() {
+    return ended;
+  }
+
+  private void join() {
+    if (state == State.JOINING) {
+      serial.when(
+          world.ledger().submit(new Command.Incarnate(shard, world.network().self(), nonce)),
+          this::joined,
+          _ -> world.timers().after(JOIN_RETRY_MILLIS, this::start));
+    }
+  }
+
+  private void joined(Outcome outcome) {
+    if (state != State.JOINING) {
+      return;
+    }
+    if (!(outcome instanceof Outcome.Incarnation(long number, long lastCommit))) {
+      end(new HindsightException(ErrorCode.NOT_READY, "the ledger answered " + outcome));
+    } else if (appliedAtStart > lastCommit) {
+      end(
+          new HindsightException(
+              ErrorCode.UNSUPPORTED,
+              "its folder holds commit %d, but the ledger's last is %d: they are of different clusters"
+                  .formatted(appliedAtStart, lastCommit)));
+    } else {
+      incarnation = number;
+      servesFrom = lastCommit;
+      state = State.CATCHING_UP;
+      backlog.heardOf(lastCommit);
+      publish();
+      catchUp.advance(true);
+    }
+  }
+
+  private void publish() {
+    if (state == State.CATCHING_UP && backlog.applied() >= servesFrom) {
+      state = State.SERVING;
+      report();
+    }
+    if (state == State.SERVING) {
+      readable = backlog.applied();
+      while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
+        readers.remove().caughtUp().complete(null);
+      }
+    }
+  }
+
+  /** Whether a query that needs this commit can be answered now. It takes no lock. */
+  boolean hasApplied(long commit) {
+    return readable >= commit;
+  }
+
+  /** Completes once a commit is applied. It fails as {@code NOT_READY} if that takes long. */
+  CompletableFuture<Void> awaitApplied(long commit) {
+    CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+    serial.execute(
+        () -> {
+          if (state != State.SERVING || readers.size() >= MAX_READERS) {
+            caughtUp.completeExceptionally(notReady());
+          } else if (backlog.applied() >= commit) {
+            caughtUp.complete(null);
+          } else {
+            boolean first = readers.isEmpty();
+            readers.add(
+                new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
+            backlog.heardOf(commit);
+            catchUp.advance(first);
+          }
+        });
+    return caughtUp;
+  }
+
+  /** Gives the incarnation, once the batch is durable. */
+  CompletableFuture<Long> stage(WriteId id, Batch batch) {
+    CompletableFuture<Long> held = new CompletableFuture<>();
+    serial.execute(
+        () -> {
+          if (state != State.SERVING) {
+            held.completeExceptionally(notReady());
+          } else if (backlog.isFull()) {
+            held.completeExceptionally(
+                new HindsightException(
+                    ErrorCode.OVERLOADED, describe() + " holds too many uncommitted writes"));
+          } else {
+            long holder = incarnation;
+            backlog.hold(id, batch);
+            disk.stage(id, batch, catchUp.peers())
+                .whenComplete(
+                    (_, failure) -> {
+                      if (failure == null) {
+                        held.complete(holder);
+                      } else {
+                        held.completeExceptionally(failure);
+                      }
+                    });
+            catchUp.advance(false);
+          }
+        });
+    return held;
+  }
+
+  void notice(ReplicaRequest.Notice notice) {
+    whileAlive(
+        () -> {
+          backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
+          catchUp.advance(false);
+        });
+  }
+
+  void discard(WriteId id) {
+    whileAlive(
+        () -> {
+          backlog.drop(id);
+          // The write may have been refused because this incarnation is over: a report finds out.
+          reported = -1;
+        });
+  }
+
+  CompletableFuture<Pulled> pull(ReplicaRequest.Pull pull) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              if (state == State.ENDED) {
+                throw notReady();
+              }
+              return new Pulled(backlog.applied(), List.of(), backlog.find(pull.wanted()));
+            },
+            serial)
+        .thenCompose(
+            known ->
+                known.applied() <= pull.afterVersion()
+                    ? CompletableFuture.completedFuture(known)
+                    : disk.history(pull.afterVersion())
+                        .thenApply(
+                            commits -> new Pulled(known.applied(), commits, known.staged())));
+  }
+
+  void place(Layout layout) {
+    whileAlive(
+        () -> {
+          catchUp.place(layout);
+          reported = -1;
+        });
+  }
+
+  /** The periodic duties. Call it every second or two. */
+  void tick() {
+    whileAlive(
+        () -> {
+          long now = world.timers().nowMillis();
+          failReaders(reader -> reader.deadlineMillis() <= now);
+          if (state != State.JOINING) {
+            report();
+            catchUp.poll();
+          }
+        });
+  }
+
+  private void report() {
+    long version = backlog.applied();
+    if (reporting || version == reported) {
+      return;
+    }
+    reporting = true;
+    Command command =
+        new Command.Applied(new Holder(shard, world.network().self(), incarnation), version);
+    serial.when(
+        disk.sync().thenCompose(_ -> world.ledger().submit(command)),
+        outcome -> {
+          reporting = false;
+          reported = version;
+          if (outcome instanceof Outcome.Refused refused) {
+            end(new HindsightException(ErrorCode.NOT_READY, refused.message()));
+          }
+        },
+        _ -> reporting = false);
+  }
+
+  /** Ends this incarnation. Readers are turned away from this call on. */
+  void stop(HindsightException reason) {
+    readable = -1;
+    serial.execute(() -> end(reason));
+  }
+
+  private void end(HindsightException reason) {
+    state = State.ENDED;
+    readable = -1;
+    catchUp.stop();
+    failReaders(_ -> true);
+    ended.complete(reason);
+  }
+
+  private void whileAlive(Runnable task) {
+    serial.execute(
+        () -> {
+          if (state != State.ENDED) {
+            task.run();
+          }
+        });
+  }
+
+  private void failReaders(Predicate<Reader> which) {
+    List<Reader> failed = readers.stream().filter(which).toList();
+    readers.removeIf(which);
+    failed.forEach(reader -> reader.caughtUp().completeExceptionally(notReady()));
+  }
+
+  private HindsightException notReady() {
+    return new HindsightException(ErrorCode.NOT_READY, describe() + " has not caught up");
+  }
+
+  private String describe() {
+    return "shard " + shard + " on " + world.network().self();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.Timers;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
+public final class ReplicaServer implements ShardViews, AutoCloseable {
+  private static final byte[] NOTHING = {};
+  private static final CompletableFuture<byte[]> NO_REPLY =
+      CompletableFuture.completedFuture(NOTHING);
+
+  private final String self;
+  private final Hosting hosting;
+
+  private ReplicaServer(Path folder, Network network, LedgerClient ledger) {
+    self = network.self();
+    hosting = new Hosting(new Surroundings(network, ledger, Timers.SYSTEM), folder);
+  }
+
+  /**
+   * Returns at once, and starts serving in the background.
+   *
+   * @param folder gets a folder {@code shard-N} for each shard
+   */
+  public static ReplicaServer start(Path folder, Network network, LedgerClient ledger) {
+    ReplicaServer server = new ReplicaServer(folder, network, ledger);
+    network.serve(Service.REPLICA, server::handle);
+    server.hosting.start();
+    return server;
+  }
+
+  /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
+  public boolean ready() {
+    return hosting.knowsLayout() && status().stream().allMatch(ShardStatus::isServing);
+  }
+
+  public List<ShardStatus> status() {
+    return hosting.all().filter(shard -> !shard.isRetired()).map(HostedShard::status).toList();
+  }
+
+  @Override
+  public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
+    try {
+      HostedShard.Life life = lifeOf(shard);
+      return life.replica().hasApplied(lastCommit)
+          ? CompletableFuture.completedFuture(view(life, version))
+          : life.replica().awaitApplied(lastCommit).thenApply(_ -> view(life, version));
+    } catch (HindsightException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  private static ShardView view(HostedShard.Life life, long version) {
+    try {
+      return life.disk().store().view(version);
+    } catch (HindsightException failure) {
+      throw failure.code() == ErrorCode.VERSION_GONE
+          ? failure
+          : new HindsightException(ErrorCode.NOT_READY, failure.getMessage(), failure);
+    }
+  }
+
+  private HostedShard.Life lifeOf(int shard) {
+    HostedShard hosted = hosting.get(shard);
+    HostedShard.Life life = hosted == null ? null : hosted.life();
+    if (life == null) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "shard " + shard + " is not open on " + self);
+    }
+    return life;
+  }
+
+  private CompletableFuture<byte[]> handle(byte[] message) {
+    Decoder in = new Decoder(message);
+    HostedShard.Life life = lifeOf(in.natural());
+    ReplicaRequest request = ReplicaRequest.decode(in);
+    LocalShard disk = life.disk();
+    return switch (request) {
+      case ReplicaRequest.Upload upload -> disk.receive(upload).thenApply(_ -> NOTHING);
+      case ReplicaRequest.LoadState load -> {
+        disk.keep(load);
+        yield NO_REPLY;
+      }
+      case ReplicaRequest.ReadSegment read -> disk.read(read);
+      case ReplicaRequest.Borrow borrow -> disk.lend(borrow);
+      case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
+      default -> handle(life.replica(), request);
+    };
+  }
+
+  /** The requests that move no files. */
+  static CompletableFuture<byte[]> handle(Replica replica, ReplicaRequest request) {
+    switch (request) {
+      case ReplicaRequest.Stage(WriteId id, Batch batch) -> {
+        return replica
+            .stage(id, batch)
+            .thenApply(number -> new Encoder(16).number(number).toBytes());
+      }
+      case ReplicaRequest.Pull pull -> {
+        return replica.pull(pull).thenApply(Pulled::encode);
+      }
+      case ReplicaRequest.Notice notice -> replica.notice(notice);
+      case ReplicaRequest.Discard(WriteId id) -> replica.discard(id);
+      default -> throw new IllegalArgumentException("a request for files: " + request);
+    }
+    return NO_REPLY;
+  }
+
+  /** Stops every shard, and waits until its folder is closed. */
+  @Override
+  public void close() {
+    hosting.close();
+  }
+}

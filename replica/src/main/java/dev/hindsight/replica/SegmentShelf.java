@@ -1,0 +1,182 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.commit.protocol.Timers;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The segments of bulk loads, as {@code LOAD/NUMBER}. A file gets that name only once it is whole,
+ * checked and synced, and never changes after that. Methods are for any thread, and may block.
+ *
+ * <p>A load's files stay while a write pins them. Otherwise they stay for a while after their last
+ * use, for the load's commit and for peers that missed them. Losing those costs only time.
+ */
+final class SegmentShelf {
+  private static final long LEASE_MILLIS = 120_000;
+
+  private final Path folder;
+  private final int shard;
+  private final Peers peers;
+  private final Map<Long, Long> expiryByLoad = new ConcurrentHashMap<>();
+  private final Map<WriteId, List<SegmentFile>> pins = new ConcurrentHashMap<>();
+  private final Set<SegmentFile> checked = ConcurrentHashMap.newKeySet();
+
+  /** Held while fetching, so that a file is fetched once, and while deleting. */
+  private final Lock upkeep = new ReentrantLock();
+
+  SegmentShelf(Path folder, int shard, Peers peers) throws IOException {
+    this.folder = Folders.create(folder);
+    this.shard = shard;
+    this.peers = peers;
+    for (Path load : Folders.list(folder)) {
+      String name = load.getFileName().toString();
+      if (name.matches("[0-9a-f]{16}")) {
+        keep(HexFormat.fromHexDigitsToLong(name), true);
+      }
+    }
+  }
+
+  Path path(SegmentFile file) {
+    return folderOf(file.load()).resolve(Integer.toString(file.number()));
+  }
+
+  private Path folderOf(long load) {
+    return folder.resolve(HexFormat.of().toHexDigits(load));
+  }
+
+  /** Renews or ends a load's lease. It does not block. */
+  void keep(long load, boolean wanted) {
+    expiryByLoad.put(load, Timers.SYSTEM.nowMillis() + (wanted ? LEASE_MILLIS : 0));
+  }
+
+  /** It does not block. */
+  void pin(WriteId id, List<SegmentFile> files) {
+    pins.put(id, files);
+  }
+
+  /** It does not block. */
+  void unpin(WriteId id) {
+    pins.remove(id);
+  }
+
+  void receive(ReplicaRequest.Upload upload) throws IOException {
+    SegmentFile file = upload.file();
+    keep(file.load(), true);
+    if (checked.contains(file)) {
+      return;
+    }
+    Path part = Folders.create(folderOf(file.load())).resolve(file.number() + ".upload");
+    try (FileChannel channel =
+        FileChannel.open(part, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      Folders.write(channel, upload.chunk(), upload.offset());
+    }
+    if (upload.offset() + upload.chunk().length >= file.length()) {
+      shelve(file, part);
+    }
+  }
+
+  /** Makes sure that pinned files are here and sound. It fails as {@code NOT_FOUND} otherwise. */
+  void obtain(List<SegmentFile> files, List<String> nodes) throws IOException {
+    upkeep.lock();
+    try {
+      List<String> sources = new ArrayList<>(nodes);
+      for (SegmentFile file : files) {
+        keep(file.load(), true);
+        if (!checked.contains(file)) {
+          if (matches(file, path(file))) {
+            checked.add(file);
+          } else {
+            fetch(file, sources);
+          }
+        }
+      }
+    } finally {
+      upkeep.unlock();
+    }
+  }
+
+  private void fetch(SegmentFile file, List<String> sources) throws IOException {
+    Path part = Folders.create(folderOf(file.load())).resolve(file.number() + ".fetch");
+    String last = "it has no peer";
+    for (int left = sources.size(); left > 0; left--) {
+      try {
+        Files.deleteIfExists(part);
+        peers.download(
+            sources.getFirst(),
+            shard,
+            offset -> new ReplicaRequest.ReadSegment(file, offset),
+            file.length(),
+            part);
+        shelve(file, part);
+        return;
+      } catch (HindsightException failure) {
+        last = failure.getMessage();
+        Collections.rotate(sources, -1);
+      }
+    }
+    throw new HindsightException(ErrorCode.NOT_FOUND, "a replica lacks a load's segment: " + last);
+  }
+
+  private void shelve(SegmentFile file, Path part) throws IOException {
+    if (!matches(file, part)) {
+      Files.deleteIfExists(part);
+      throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived damaged or in part");
+    }
+    Folders.sync(part);
+    Files.move(part, path(file), StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folderOf(file.load()));
+    checked.add(file);
+  }
+
+  private static boolean matches(SegmentFile file, Path path) throws IOException {
+    return Files.exists(path) && SegmentFile.of(file.load(), file.number(), path).equals(file);
+  }
+
+  byte[] read(SegmentFile file, long offset) throws IOException {
+    byte[] chunk = SegmentFile.readChunk(path(file), offset);
+    keep(file.load(), true);
+    return chunk;
+  }
+
+  /** Deletes the loads that nobody needs, each after a step that makes applied ones durable. */
+  void sweep(Blocking.Step flush) throws IOException {
+    if (expiryByLoad.isEmpty() || !upkeep.tryLock()) {
+      return;
+    }
+    try {
+      for (Map.Entry<Long, Long> lease : Map.copyOf(expiryByLoad).entrySet()) {
+        long load = lease.getKey();
+        if (lease.getValue() <= Timers.SYSTEM.nowMillis()
+            && pins.values().stream()
+                .flatMap(List::stream)
+                .noneMatch(file -> file.load() == load)) {
+          flush.run();
+          Folders.delete(folderOf(load));
+          checked.removeIf(file -> file.load() == load);
+          expiryByLoad.remove(load, lease.getValue());
+        }
+      }
+    } finally {
+      upkeep.unlock();
+    }
+  }
+}
