@@ -115,8 +115,9 @@ public final class ShardStore implements AutoCloseable {
     List<Segment> subtracted = new ArrayList<>();
     List<Segment> added = new ArrayList<>();
     try {
-      adopt(change.subtractedSegments(), true, subtracted);
-      adopt(change.addedSegments(), false, added);
+      List<Path> links = new ArrayList<>();
+      adopt(change.subtractedSegments(), true, subtracted, links);
+      adopt(change.addedSegments(), false, added, links);
       maintenance.run(
           () -> {
             if (timeline.apply(version, change, subtracted, added)) {
@@ -131,18 +132,22 @@ public final class ShardStore implements AutoCloseable {
     }
   }
 
-  private void adopt(List<Path> files, boolean negated, List<Segment> opened) throws IOException {
-    for (Path file : files) {
-      if (Files.notExists(file)) {
-        throw StoredFile.damaged(file, "it is missing");
+  /** On failure, removes all the links that the change has made so far. */
+  private void adopt(List<Path> files, boolean negated, List<Segment> opened, List<Path> links)
+      throws IOException {
+    try {
+      for (Path file : files) {
+        if (Files.notExists(file)) {
+          throw StoredFile.damaged(file, "it is missing");
+        }
+        links.add(Files.createLink(Segment.newPath(directory), file));
+        opened.add(Segment.open(links.getLast(), negated));
       }
-      Path link = Files.createLink(Segment.newPath(directory), file);
-      try {
-        opened.add(Segment.open(link, negated));
-      } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException failure) {
+      for (Path link : links) {
         Files.delete(link);
-        throw failure;
       }
+      throw failure;
     }
   }
 

@@ -1,0 +1,183 @@
+package dev.hindsight.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamageTest {
+  @TempDir Path scratch;
+
+  private Path shard() {
+    Path folder = scratch.resolve("shard");
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.apply(1, Quads.loading(scratch, Quads.range(0, 3000)));
+      store.apply(2, Change.of(List.of(), Quads.range(0, 3), Quads.range(5000, 5010)));
+      store.flush();
+      store.awaitIdle();
+    }
+    return folder;
+  }
+
+  private static void assertCorrupt(Runnable action) {
+    assertEquals(ErrorCode.CORRUPT, assertThrows(HindsightException.class, action::run).code());
+  }
+
+  private static void flip(Path file, long position) throws IOException {
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(position);
+      int old = open.read();
+      open.seek(position);
+      open.write(old ^ (1 << (position % 8)));
+    }
+  }
+
+  private static Path biggest(Path folder) throws IOException {
+    return Collections.max(
+        Quads.files(folder), Comparator.comparingLong(it -> it.toFile().length()));
+  }
+
+  @Test
+  void anyFileThatIsCutFlippedExtendedOrMissingFailsToOpen() throws IOException {
+    Path folder = shard();
+    assertEquals(3, Quads.files(folder).size());
+    for (Path file : Quads.files(folder)) {
+      byte[] sound = Files.readAllBytes(file);
+      for (int at = 0;
+          at < sound.length;
+          at += at < 16 || at > sound.length - 16 ? 1 : 1 + sound.length / 150) {
+        flip(file, at);
+        assertCorrupt(() -> ShardStore.open(folder));
+        Files.write(file, Arrays.copyOf(sound, at));
+        assertCorrupt(() -> ShardStore.open(folder));
+        Files.write(file, sound);
+      }
+      Files.write(file, Arrays.copyOf(sound, sound.length + 1));
+      assertCorrupt(() -> ShardStore.open(folder));
+      Files.delete(file);
+      assertCorrupt(() -> ShardStore.open(folder));
+      Files.write(file, sound);
+    }
+    try (ShardStore store = ShardStore.open(folder)) {
+      assertEquals(3007, Quads.all(store, 2).size());
+    }
+  }
+
+  @Test
+  void aSoundSegmentUnderAnotherOnesNameIsDamage() throws IOException {
+    Path folder = shard();
+    Path other = Quads.build(scratch, 1 << 20, Quads.range(0, 5)).files().getFirst();
+    Files.move(other, biggest(folder), StandardCopyOption.REPLACE_EXISTING);
+    assertCorrupt(() -> ShardStore.open(folder));
+  }
+
+  @Test
+  void aNewerFormatIsNotCalledDamage() throws IOException {
+    Path folder = shard();
+    for (Path file : Quads.files(folder)) {
+      byte[] sound = Files.readAllBytes(file);
+      ByteBuffer newer = ByteBuffer.wrap(sound.clone()).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 2);
+      CRC32C checksum = new CRC32C();
+      checksum.update(newer.array(), 0, sound.length - 4);
+      Files.write(file, newer.putInt(sound.length - 4, (int) checksum.getValue()).array());
+      HindsightException failure =
+          assertThrows(HindsightException.class, () -> ShardStore.open(folder));
+      assertEquals(ErrorCode.UNSUPPORTED, failure.code());
+      assertTrue(failure.getMessage().contains("format 2"));
+      Files.write(file, sound);
+    }
+  }
+
+  @Test
+  void aScrubFindsAFileChangedSinceOpeningAndEndsService() throws IOException {
+    Path folder = shard();
+    Files.setLastModifiedTime(biggest(folder), FileTime.fromMillis(1000));
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.scrub();
+      flip(biggest(folder), 500);
+      assertCorrupt(store::scrub);
+      assertEquals(ErrorCode.CORRUPT, store.failure().join().code());
+      assertCorrupt(() -> store.view(2));
+      assertCorrupt(() -> store.apply(3, Change.NONE));
+    }
+  }
+
+  @Test
+  void verifyFindsRotThatLeavesTheTimestampAlone() throws IOException {
+    Path folder = shard();
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.verify();
+      rot(biggest(folder));
+      assertCorrupt(store::verify);
+    }
+  }
+
+  @Test
+  void aMergeDoesNotGiveDamageAFreshChecksum() throws IOException {
+    Path folder = shard();
+    try (ShardStore store = ShardStore.open(folder)) {
+      rot(biggest(folder));
+      assertCorrupt(() -> store.keepSubjects(0, 1L << 32));
+    }
+    assertCorrupt(() -> ShardStore.open(folder));
+  }
+
+  private static void rot(Path file) throws IOException {
+    FileTime stamp = Files.getLastModifiedTime(file);
+    flip(file, 500);
+    Files.setLastModifiedTime(file, stamp);
+  }
+
+  @Test
+  void aChangeWithADamagedSegmentChangesNothing() throws IOException {
+    try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
+      Path sound = Quads.build(scratch, 1 << 20, Quads.range(0, 5)).files().getFirst();
+      Path damaged = Quads.build(scratch, 1 << 20, Quads.range(5, 9)).files().getFirst();
+      flip(damaged, 20);
+      Change change =
+          Quads.inserting(Quads.range(9, 12)).withSegments(List.of(), List.of(sound, damaged));
+      assertCorrupt(() -> store.apply(1, change));
+      assertEquals(0, store.appliedVersion());
+      assertEquals(Set.of(), Quads.all(store, 1));
+      assertEquals(
+          List.of(scratch.resolve("shard/manifest")), Quads.files(scratch.resolve("shard")));
+    }
+  }
+
+  @Test
+  void aGarbledChangeDecodesOrIsRefused() {
+    Encoder out = new Encoder();
+    Change.of(List.of(Quads.GRAPH), Quads.range(0, 3), Quads.range(2, 6)).encode(out);
+    for (int length = 0; length < out.size(); length++) {
+      Decoder cut = new Decoder(out.array(), 0, length);
+      assertCorrupt(() -> Change.decode(cut));
+      byte[] garbled = out.toBytes();
+      garbled[length] ^= (byte) (1 << (length % 8));
+      try {
+        Change.decode(new Decoder(garbled));
+      } catch (HindsightException refused) {
+        assertEquals(ErrorCode.CORRUPT, refused.code());
+      }
+    }
+  }
+}
