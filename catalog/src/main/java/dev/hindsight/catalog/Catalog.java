@@ -100,7 +100,7 @@ public final class Catalog {
     return switch (change) {
       case CommitRecord record -> written(record);
       case LayoutChange step ->
-          relaid(version + 1, new LayoutEditor(layout, version + 1).apply(step));
+          relaid(version + 1, new LayoutEditor(layout, this::lastCommit).apply(step));
       case Change.Setting(String key, String value) ->
           new Catalog(
               version + 1,
@@ -111,6 +111,13 @@ public final class Catalog {
               statistics,
               value.isEmpty() ? settings.minus(key) : settings.plus(key, value));
     };
+  }
+
+  /** Skips to a later version, in which the given shards have the given last commits. */
+  public Catalog skippedTo(long laterVersion, Map<Integer, Long> lastCommitByShard) {
+    long[] newLastCommits = lastCommits.clone();
+    lastCommitByShard.forEach((shard, last) -> newLastCommits[shard] = last);
+    return new Catalog(laterVersion, layout, newLastCommits, homes, summary, statistics, settings);
   }
 
   private Catalog written(CommitRecord record) {

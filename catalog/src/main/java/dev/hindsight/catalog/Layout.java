@@ -103,7 +103,7 @@ public final class Layout {
 
   /** The layout after a change made before any data exists. An impossible change is thrown. */
   public Layout with(LayoutChange change) {
-    return new LayoutEditor(this, 0).apply(change);
+    return new LayoutEditor(this, _ -> 0).apply(change);
   }
 
   public void encode(Encoder out) {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,15 +19,15 @@ final class LayoutEditor {
   private static final Pattern STORE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private final Layout old;
-  private final long version;
+  private final IntToLongFunction lastCommit;
   private final long epoch;
   private final List<Store> stores;
   private final List<Shard> shards;
   private final Map<String, String> addresses;
 
-  LayoutEditor(Layout old, long version) {
+  LayoutEditor(Layout old, IntToLongFunction lastCommit) {
     this.old = old;
-    this.version = version;
+    this.lastCommit = lastCommit;
     epoch = old.epoch() + 1;
     stores = new ArrayList<>(old.stores());
     shards = new ArrayList<>(old.shards());
@@ -158,7 +159,7 @@ final class LayoutEditor {
             parent.followers(),
             epoch,
             parent.id(),
-            version,
+            lastCommit.applyAsLong(parent.id()),
             false));
   }
 

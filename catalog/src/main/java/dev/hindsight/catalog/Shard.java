@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * @param followers read-only copies, which never hold up a write
  * @param epoch the layout epoch in which the voters last changed; older writes are refused
  * @param parent the shard that this one was split from, or {@link #NO_PARENT}. It starts with the
- *     parent's final content in its range, and that counts as its commit {@code bornVersion}
+ *     parent's final content in its range, and its chain of commits starts at the parent's last,
+ *     {@code bornVersion}
  * @param retired whether it has been split: it takes no more writes and is in no store's list
  */
 public record Shard(

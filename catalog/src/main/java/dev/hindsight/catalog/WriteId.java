@@ -7,7 +7,7 @@ import dev.hindsight.core.Encoder;
  * Names one write.
  *
  * @param begin a version that its gateway had seen shortly before. The ledger refuses ids that
- *     began below a floor, which trails the newest version by about half a minute
+ *     began below a floor, which trails the newest version by about a minute
  * @param origin random, chosen once for each start of a gateway
  * @param sequence unique within the origin
  */

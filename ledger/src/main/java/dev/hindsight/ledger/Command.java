@@ -2,8 +2,10 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,24 +20,40 @@ public sealed interface Command {
    *
    * @param epoch of the layout by which the write was split and staged
    * @param reads what must not have changed, for a conditional update
-   * @param idempotencyKey the client's, or the empty string
+   * @param idempotencyKey the client's key, then optionally a space and a fingerprint of the
+   *     request; or the empty string. A known key with another fingerprint is refused as {@code
+   *     INVALID}
+   * @param homeless graphs that the write took to have no home; refused as {@code GRAPH_HOME} if
+   *     one has
    */
   record Commit(
       CommitRecord record,
       long epoch,
       List<Holder> holders,
       @Nullable ReadSet reads,
-      String idempotencyKey)
-      implements Command {}
+      String idempotencyKey,
+      List<Term> homeless)
+      implements Command {
+    public Commit(
+        CommitRecord record,
+        long epoch,
+        List<Holder> holders,
+        @Nullable ReadSet reads,
+        String idempotencyKey) {
+      this(record, epoch, holders, reads, idempotencyKey, List.of());
+    }
+  }
+
+  /**
+   * Gives what a commit with this key would give if the key is known, else {@link Outcome.Done}.
+   */
+  record Recall(String idempotencyKey) implements Command {}
 
   /**
    * Settles a write whose outcome is unknown: {@link Outcome.Committed} if it has committed, else a
    * refusal as {@code ABORTED}, after which it never will (or {@code EXPIRED}).
    */
   record Abort(WriteId id) implements Command {}
-
-  /** Keeps a slow write, such as a bulk load, able to commit for another half minute. */
-  record Hold(WriteId id) implements Command {}
 
   /**
    * Starts a new life of a voter or follower, which voids what it has staged and reported. Gives
@@ -58,6 +76,20 @@ public sealed interface Command {
    */
   record Amend(WriteId id, Change change) implements Command {}
 
-  /** Lets time pass: the floor rises and holds run out. The leader sends one every few seconds. */
+  /** Lets time pass, so that the floor rises. The leader sends one every ten seconds. */
   record Tick() implements Command {}
+
+  /** Gives a new ledger its first layout, and does nothing to an old one. Members send it. */
+  record Open(Layout layout) implements Command {}
+
+  /**
+   * Goes on after commits may have been lost. See {@link LedgerAdmin}.
+   *
+   * @param nonce random, so that it takes effect once
+   * @param contents a superset of the graphs, predicates and namespaces that lost commits added
+   */
+  record Restore(long nonce, List<Tail> tails, CommitRecord contents) implements Command {}
+
+  /** The end of a shard's history as its replicas know it: a version applied, then more commits. */
+  record Tail(int shard, long base, List<ShardCommits.Link> links) {}
 }

@@ -2,7 +2,6 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.WriteId;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A stretch of one shard's commits, as one ledger member knew them: true, but perhaps not the
@@ -11,15 +10,10 @@ import java.util.Set;
  * @param links in order, from just after the version asked for; empty if that is below {@code
  *     truncatedThrough}, and the replica must then copy a peer
  * @param lastCommit the shard's newest commit; the links stop short of it if there are many
- * @param floor with {@code held}, see {@link #isOrphan}
+ * @param floor see {@link #isOrphan}
  */
 public record ShardCommits(
-    List<Link> links,
-    long lastCommit,
-    long truncatedThrough,
-    long layoutEpoch,
-    long floor,
-    Set<WriteId> held) {
+    List<Link> links, long lastCommit, long truncatedThrough, long layoutEpoch, long floor) {
   /** One commit of a shard, and the one before it. */
   public record Link(long version, long previous, WriteId id) {}
 
@@ -28,6 +22,6 @@ public record ShardCommits(
    * that far and not needed the batch may drop it.
    */
   public boolean isOrphan(WriteId id) {
-    return id.begin() < floor && !held.contains(id);
+    return id.begin() < floor;
   }
 }

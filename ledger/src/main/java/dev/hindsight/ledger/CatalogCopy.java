@@ -1,0 +1,82 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Decoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client's catalog, which follows the news that members send and tells listeners. Thread-safe.
+ */
+final class CatalogCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
+
+  private final List<CommitListener> listeners = new ArrayList<>();
+  private final Feed feed = new Feed();
+  private volatile @Nullable Catalog catalog;
+
+  @Nullable Catalog catalog() {
+    return catalog;
+  }
+
+  /** -1 before the first catalog. */
+  long version() {
+    Catalog current = catalog;
+    return current == null ? -1 : current.version();
+  }
+
+  News after(long version) {
+    return feed.after(version);
+  }
+
+  synchronized void listen(CommitListener listener) {
+    listeners.add(listener);
+    if (catalog != null) {
+      listener.jumped(catalog);
+    }
+  }
+
+  synchronized void jumpTo(Catalog whole) {
+    if (whole.version() > version()) {
+      feed.skipTo(whole.version());
+      listeners.forEach(listener -> tell(listener, null, whole));
+      catalog = whole;
+    }
+  }
+
+  synchronized void follow(News news) {
+    Catalog current = catalog;
+    if (current == null) {
+      return;
+    }
+    for (byte[] bytes : news.after(current.version())) {
+      Change change = Change.decode(new Decoder(bytes));
+      current = current.apply(change);
+      for (CommitListener listener : listeners) {
+        tell(listener, change, current);
+      }
+    }
+    feed.learn(new News(current.version(), news.base(), news.changes()));
+    catalog = current;
+  }
+
+  /** A listener that fails on a change has missed it, so it is told of a jump. */
+  private static void tell(CommitListener listener, @Nullable Change change, Catalog after) {
+    try {
+      if (change == null) {
+        listener.jumped(after);
+      } else {
+        listener.changed(change, after);
+      }
+    } catch (RuntimeException failure) {
+      LOG.error("A listener failed at version {}", after.version(), failure);
+      if (change != null) {
+        tell(listener, null, after);
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.hindsight.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers one request to member after member until one answers it. An offer to a slow member stays
+ * open while the next is tried, so neither a pause nor a slow disk makes it fail. On one thread.
+ */
+final class Delivery<T> {
+  private static final long RETRY_MILLIS = 25;
+
+  private final Members members;
+  private final byte[] request;
+  private final long patienceMillis;
+  private final Function<Decoder, T> reader;
+  private final ScheduledExecutorService home = Timers.current();
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final Set<String> awaited = new HashSet<>();
+  private final List<String> order;
+  private long leftMillis;
+  private int offers;
+  private boolean maybeTaken;
+  private @Nullable Future<?> timer;
+  private String lastFailure = "no reply in time";
+
+  Delivery(
+      Members members,
+      byte[] request,
+      long patienceMillis,
+      long limitMillis,
+      Function<Decoder, T> reader) {
+    this.members = members;
+    this.request = request;
+    this.patienceMillis = patienceMillis;
+    this.leftMillis = limitMillis;
+    this.reader = reader;
+    order = members.preferred();
+  }
+
+  /** Fails as {@code LEDGER_UNREACHABLE}, or with a member's final refusal. */
+  CompletableFuture<T> run() {
+    Timers.run(home, this::offer);
+    return result;
+  }
+
+  /** Whether an offer that was not answered may have reached a member. Ask in a callback. */
+  boolean maybeTaken() {
+    return maybeTaken || !awaited.isEmpty();
+  }
+
+  private void offer() {
+    if (leftMillis <= 0) {
+      result.completeExceptionally(
+          new HindsightException(
+              ErrorCode.LEDGER_UNREACHABLE,
+              "the ledger " + members.names() + " does not answer: " + lastFailure));
+      return;
+    }
+    int offer = ++offers;
+    String member = order.get((offer - 1) % order.size());
+    if (!awaited.add(member)) {
+      offerAfter(RETRY_MILLIS);
+      return;
+    }
+    offerAfter(patienceMillis);
+    members
+        .call(member, request, leftMillis)
+        .whenComplete(
+            (reply, failure) ->
+                Timers.run(
+                    home,
+                    () -> {
+                      awaited.remove(member);
+                      if (result.isDone()) {
+                        return;
+                      }
+                      try {
+                        if (failure == null) {
+                          members.prefer(List.of(member));
+                          requireNonNull(timer).cancel(false);
+                          result.complete(reader.apply(new Decoder(reply)));
+                          return;
+                        }
+                        note(HindsightException.of(failure));
+                        if (offer == offers) {
+                          requireNonNull(timer).cancel(false);
+                          offerAfter(offer < order.size() ? 0 : RETRY_MILLIS);
+                        }
+                      } catch (HindsightException refusal) {
+                        requireNonNull(timer).cancel(false);
+                        result.completeExceptionally(refusal);
+                      }
+                    }));
+  }
+
+  /** Throws a failure that asking again would not mend. */
+  private void note(HindsightException failure) {
+    lastFailure = failure.getMessage();
+    switch (failure.code()) {
+      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN -> maybeTaken = true;
+      case NOT_READY -> {}
+      default -> throw failure;
+    }
+  }
+
+  /** Only waits that run their course count towards the limit, so a pause here uses none of it. */
+  private void offerAfter(long millis) {
+    timer =
+        home.schedule(
+            () -> {
+              leftMillis -= millis;
+              offer();
+            },
+            millis,
+            TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,318 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Outcome.Reason;
+import dev.hindsight.ledger.Outcome.Refused;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The ledger's state machine. It has no clock, randomness or I/O: the same commands in the same
+ * order give the same outcomes and the same bytes. For one thread at a time.
+ */
+public final class LedgerState {
+  /** After a restore, versions and incarnations skip this far, past any that were lost unseen. */
+  static final long RESTORE_GAP = 1_000_000_000;
+
+  static final int MAX_SETTINGS = 1024;
+  static final int MAX_SETTING_CHARACTERS = 16_384;
+  private static final int MAX_UNAPPLIED_COMMITS = 200_000;
+  private static final Outcome DONE = new Outcome.Done();
+
+  private final List<ShardHistory> histories = new ArrayList<>();
+  private Catalog catalog;
+  private SettledWrites settled = new SettledWrites();
+  private RecentWrites recent = new RecentWrites();
+  private long lastIncarnation;
+  private long lastRestoreNonce;
+
+  public LedgerState(Layout layout) {
+    catalog = Catalog.of(layout);
+    followLayout();
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Write ids that began below this version are refused. */
+  public long floor() {
+    return settled.floor();
+  }
+
+  public ShardCommits commits(int shard, long afterVersion) {
+    if (!exists(shard)) {
+      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard " + shard);
+    }
+    ShardHistory history = histories.get(shard);
+    return new ShardCommits(
+        history.after(afterVersion),
+        history.lastCommit(),
+        history.truncatedThrough(),
+        catalog.layout().epoch(),
+        settled.floor());
+  }
+
+  public Outcome execute(Command command) {
+    return switch (command) {
+      case Command.Commit commit -> once(commit.record().id(), () -> commit(commit));
+      case Command.Abort(WriteId id) ->
+          once(id, () -> abort(id, new Refused(Reason.ABORTED, "the write was given up")));
+      case Command.Amend(WriteId id, Change change) -> once(id, () -> amend(id, change));
+      case Command.Recall(String key) -> Objects.requireNonNullElse(settled.outcome(key), DONE);
+      case Command.Incarnate incarnate -> incarnate(incarnate);
+      case Command.Applied(Command.Holder replica, long version) -> applied(replica, version);
+      case Command.Restore restore -> restore(restore);
+      case Command.Tick _ -> {
+        settled.tick(catalog.version());
+        yield DONE;
+      }
+      case Command.Open(Layout layout) -> {
+        if (catalog.version() == 0 && catalog.layout().epoch() == 0) {
+          catalog = Catalog.of(layout);
+          followLayout();
+        }
+        yield DONE;
+      }
+    };
+  }
+
+  private Outcome once(WriteId id, Supplier<Outcome> firstTime) {
+    Outcome earlier = settled.outcome(id);
+    if (earlier != null) {
+      return earlier;
+    }
+    return id.begin() > catalog.version()
+        ? invalid("write " + id + " began at a version that does not exist")
+        : firstTime.get();
+  }
+
+  private Outcome commit(Command.Commit commit) {
+    CommitRecord record = commit.record();
+    Outcome earlier = settled.outcome(commit.idempotencyKey());
+    if (earlier != null) {
+      return earlier;
+    }
+    if (commit.homeless().stream().anyMatch(graph -> catalog.home(graph) >= 0)) {
+      return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
+    }
+    if (!isWellFormed(record) || commit.epoch() > catalog.layout().epoch()) {
+      return invalid("the commit names a shard, store or epoch that does not exist");
+    }
+    List<List<Long>> holders = new ArrayList<>();
+    for (int id : record.shards()) {
+      Shard shard = catalog.layout().shard(id);
+      if (shard.retired() || shard.epoch() > commit.epoch()) {
+        return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
+      }
+      holders.add(currentHolders(shard, commit.holders()));
+      if (holders.getLast().size() < shard.majority()) {
+        return new Refused(
+            Reason.STALE_HOLDERS, "no majority of " + describe(shard) + " holds the write");
+      }
+      if (histories.get(id).size() >= MAX_UNAPPLIED_COMMITS) {
+        return abort(
+            record.id(),
+            new Refused(Reason.NOT_SETTLED, describe(shard) + " is far behind in applying writes"));
+      }
+    }
+    ReadSet reads = commit.reads();
+    if (reads != null && recent.changed(reads)) {
+      return new Refused(Reason.READ_CHANGED, "what the update read has changed");
+    }
+    try {
+      catalog = catalog.apply(record);
+    } catch (HindsightException conflict) {
+      return new Refused(Reason.GRAPH_HOME, conflict.getMessage());
+    }
+    long version = catalog.version();
+    List<Long> previous = new ArrayList<>();
+    for (int i = 0; i < record.shards().length; i++) {
+      previous.add(histories.get(record.shards()[i]).append(version, record.id(), holders.get(i)));
+    }
+    recent.add(version, record);
+    settled.committed(record.id(), commit.idempotencyKey(), version);
+    return new Outcome.Committed(version, previous);
+  }
+
+  private List<Long> currentHolders(Shard shard, List<Command.Holder> claimed) {
+    List<Long> incarnations = new ArrayList<>(shard.voters().size());
+    for (Command.Holder holder : claimed) {
+      if (holder.shard() == shard.id()
+          && shard.voters().contains(holder.node())
+          && histories.get(shard.id()).isCurrent(holder)
+          && !incarnations.contains(holder.incarnation())) {
+        incarnations.add(holder.incarnation());
+      }
+    }
+    return incarnations;
+  }
+
+  private boolean isWellFormed(CommitRecord record) {
+    int before = -1;
+    for (int shard : record.shards()) {
+      if (shard <= before || !exists(shard)) {
+        return false;
+      }
+      before = shard;
+    }
+    int stores = catalog.layout().stores().size();
+    return record.graphs().stream().allMatch(home -> home.store() < stores)
+        && record.effects().stream().allMatch(effect -> effect.store() < stores);
+  }
+
+  /** For refusals that might not hold for a late copy of the command. */
+  private Outcome abort(WriteId id, Refused refusal) {
+    settled.aborted(id, catalog.version());
+    return refusal;
+  }
+
+  private Outcome amend(WriteId id, Change change) {
+    if (change instanceof CommitRecord) {
+      return invalid("a write needs holders");
+    }
+    if (change instanceof Change.Setting(String key, String value)
+        && key.length() + value.length() > MAX_SETTING_CHARACTERS) {
+      return invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
+    }
+    Catalog next;
+    try {
+      next = catalog.apply(change);
+    } catch (HindsightException impossible) {
+      return abort(id, invalid(impossible.getMessage()));
+    }
+    if (next.settings().size() > MAX_SETTINGS) {
+      return abort(id, invalid("a cluster has at most " + MAX_SETTINGS + " settings"));
+    }
+    for (Shard old : catalog.layout().shards()) {
+      Shard moved = next.layout().shard(old.id());
+      if (moved.epoch() != old.epoch() && !histories.get(old.id()).isSafeWith(moved.voters())) {
+        return abort(
+            id,
+            new Refused(
+                Reason.NOT_SETTLED,
+                "too few of " + moved.voters() + " hold all of " + describe(old) + " yet"));
+      }
+    }
+    catalog = next;
+    followLayout();
+    settled.committed(id, "", catalog.version());
+    return new Outcome.Committed(catalog.version(), List.of());
+  }
+
+  private void followLayout() {
+    for (Shard shard : catalog.layout().shards()) {
+      if (shard.id() == histories.size()) {
+        histories.add(new ShardHistory(shard.bornVersion()));
+      }
+      histories.get(shard.id()).keepOnly(shard.nodes());
+    }
+  }
+
+  private Outcome incarnate(Command.Incarnate command) {
+    if (!exists(command.shard())
+        || !catalog.layout().shard(command.shard()).nodes().contains(command.node())) {
+      return invalid(command.node() + " does not hold shard " + command.shard());
+    }
+    ShardHistory history = histories.get(command.shard());
+    long incarnation = history.incarnate(command.node(), command.nonce(), ++lastIncarnation);
+    return incarnation == 0
+        ? superseded(command.node())
+        : new Outcome.Incarnation(incarnation, history.lastCommit());
+  }
+
+  private Outcome applied(Command.Holder replica, long version) {
+    if (!exists(replica.shard()) || !histories.get(replica.shard()).isCurrent(replica)) {
+      return superseded(replica.node());
+    }
+    if (version > catalog.version()) {
+      return invalid(
+          replica.node() + " has applied version " + version + ", which the ledger lacks");
+    }
+    histories
+        .get(replica.shard())
+        .applied(catalog.layout().shard(replica.shard()), replica.node(), version);
+    return DONE;
+  }
+
+  private Outcome restore(Command.Restore restore) {
+    if (restore.nonce() == lastRestoreNonce) {
+      return DONE;
+    }
+    if (!isWellFormed(restore.contents())
+        || restore.contents().shards().length > 0
+        || !restore.tails().stream().allMatch(tail -> exists(tail.shard()))) {
+      return invalid("the replicas name a shard or store that the ledger lacks");
+    }
+    Catalog widened;
+    try {
+      widened = catalog.apply(restore.contents());
+    } catch (HindsightException conflict) {
+      return invalid(conflict.getMessage());
+    }
+    Map<Integer, Long> lastCommits = new HashMap<>();
+    for (Command.Tail tail : restore.tails()) {
+      ShardHistory history = histories.get(tail.shard());
+      history.extend(tail);
+      history.keepOnly(List.of());
+      lastCommits.put(tail.shard(), history.lastCommit());
+    }
+    long highest = lastCommits.values().stream().reduce(catalog.version(), Math::max);
+    catalog = widened.skippedTo(highest + RESTORE_GAP, lastCommits);
+    // Incarnations rise far more slowly than versions skip, even if every member was lost.
+    lastIncarnation = Math.max(lastIncarnation + RESTORE_GAP, catalog.version());
+    lastRestoreNonce = restore.nonce();
+    settled.raiseFloor(catalog.version());
+    recent.changeEverything(catalog.version());
+    return DONE;
+  }
+
+  private boolean exists(int shard) {
+    return shard >= 0 && shard < histories.size();
+  }
+
+  private String describe(Shard shard) {
+    return "shard " + shard.id() + " of store " + catalog.layout().store(shard.store()).name();
+  }
+
+  private static Refused invalid(String message) {
+    return new Refused(Reason.INVALID, message);
+  }
+
+  private static Refused superseded(String node) {
+    return new Refused(Reason.STALE_HOLDERS, "this incarnation of " + node + " is over");
+  }
+
+  public void encode(Encoder out) {
+    catalog.encode(out);
+    histories.forEach(history -> history.encode(out));
+    settled.encode(out);
+    recent.encode(out);
+    out.number(lastIncarnation).fixed(lastRestoreNonce);
+  }
+
+  public static LedgerState decode(Decoder in) {
+    LedgerState state = new LedgerState(Layout.EMPTY);
+    state.catalog = Catalog.decode(in);
+    state.catalog.layout().shards().forEach(_ -> state.histories.add(ShardHistory.decode(in)));
+    state.settled = SettledWrites.decode(in);
+    state.recent = RecentWrites.decode(in);
+    state.lastIncarnation = in.number();
+    state.lastRestoreNonce = in.fixed();
+    return state;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/**
+ * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
+ * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
+ */
+final class Machine extends BaseStateMachine {
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Feed feed = new Feed();
+  private final Object lock = new Object();
+  private volatile LedgerState state = new LedgerState(Layout.EMPTY);
+  private volatile Catalog catalog = state.catalog();
+  private volatile Runnable onAdvance = () -> {};
+
+  Feed feed() {
+    return feed;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  void onAdvance(Runnable task) {
+    onAdvance = task;
+  }
+
+  <T> T read(Function<LedgerState, T> reader) {
+    synchronized (lock) {
+      return reader.apply(state);
+    }
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, group, raftStorage);
+    storage.init(raftStorage);
+    load();
+  }
+
+  /** Ratis pauses the machine before it puts a leader's snapshot in place. */
+  @Override
+  public void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    load();
+  }
+
+  private void load() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      Path file = snapshot.getFile().getPath();
+      state = MemberFolder.readSnapshot(file);
+      // Ratis does not sync a snapshot that it has received.
+      MemberFolder.sync(file);
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      publish();
+    }
+    getLifeCycle().startAndTransition(() -> {});
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    List<Command> commands =
+        new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
+            .list(Codec::command);
+    Encoder reply = new Encoder().number(catalog.version()).number(commands.size());
+    for (Command command : commands) {
+      reply.bytes(Codec.outcome(new Encoder(32), execute(command)).toBytes());
+    }
+    publish();
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(reply.toBytes())));
+  }
+
+  private Outcome execute(Command command) {
+    long before = state.catalog().version();
+    Outcome outcome = read(current -> current.execute(command));
+    long after = state.catalog().version();
+    if (after > before) {
+      switch (command) {
+        case Command.Commit commit ->
+            feed.learn(new News(after, before, List.of(Codec.change(commit.record()))));
+        case Command.Amend amend ->
+            feed.learn(new News(after, before, List.of(Codec.change(amend.change()))));
+        default -> feed.skipTo(after);
+      }
+    }
+    return outcome;
+  }
+
+  private void publish() {
+    catalog = state.catalog();
+    feed.skipTo(catalog.version());
+    onAdvance.run();
+  }
+
+  /** On the applying thread, so it takes no lock and holds up no reader. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    MemberFolder.writeSnapshot(file.toPath(), state);
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
+    return last.getIndex();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+}

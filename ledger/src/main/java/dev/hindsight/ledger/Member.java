@@ -1,0 +1,274 @@
+package dev.hindsight.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.MemberStatus.LogEnd;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One life of a ledger member, from opening its folder until it stops. Requests come on event
+ * loops; everything else is called by {@link LedgerServer}'s thread.
+ */
+final class Member implements AutoCloseable {
+  /** An operator's leave to start with these members alone. */
+  record Waiver(List<String> present, Command.Restore restore) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("hindsight-ledger".getBytes(UTF_8)));
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final long BARRIER_PATIENCE_MILLIS = 150;
+  private static final long BARRIER_LIMIT_MILLIS = 2_000;
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** After this long without a leader, a member sends replicas on to one that may know more. */
+  private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final long life = ThreadLocalRandom.current().nextLong();
+  private final Machine machine = new Machine();
+  private final ReadService reads = new ReadService(machine);
+  private final Members members;
+  private final MemberFolder folder;
+  private final Layout firstLayout;
+  private final Command.@Nullable Restore restore;
+  private final StartGate gate;
+  private final RaftServer server;
+  private final RaftServer.Division raft;
+  private final RaftReceiver receiver;
+  private final Proposer proposer;
+  private volatile boolean damaged;
+  private volatile boolean trusted;
+  private volatile boolean cutOff;
+  private @Nullable CompletableFuture<Receipt> barrier;
+  private long tickedNanos = System.nanoTime();
+  private long ledNanos = System.nanoTime();
+
+  Member(
+      Members members,
+      MemberFolder folder,
+      Layout firstLayout,
+      @Nullable Waiver waiver,
+      long entriesPerSnapshot)
+      throws IOException {
+    this.members = members;
+    this.folder = folder;
+    damaged = folder.isDamaged();
+    restore = waiver == null ? null : waiver.restore;
+    this.firstLayout = firstLayout;
+    gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
+    Parameters parameters = new Parameters();
+    parameters.put(RaftOverWire.SENDER, new RaftSender(members, gate), RaftSender.class);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(members.self()))
+            .setGroup(
+                RaftGroup.valueOf(
+                    GROUP,
+                    members.names().stream()
+                        .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
+                        .toList()))
+            .setProperties(
+                RaftSettings.of(folder.raft(GROUP.getUuid().toString()), entriesPerSnapshot))
+            .setParameters(parameters)
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      raft = server.getDivision(GROUP);
+      requireNoGap();
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+    receiver = new RaftReceiver(server, gate, this::status);
+    proposer = new Proposer(raft, members, machine.feed());
+  }
+
+  /** Ratis starts without a snapshot or segment that has gone missing, and then applies nothing. */
+  private void requireNoGap() throws IOException {
+    long applied = machine.getLastAppliedTermIndex().getIndex();
+    if (raft.getRaftLog().getStartIndex() > applied + 1) {
+      throw new IOException("the log lacks the entry after " + applied);
+    }
+  }
+
+  CompletableFuture<byte[]> handle(Request kind, Decoder in, byte[] request) {
+    return switch (kind) {
+      case READ -> answering(true).read(in);
+      case COMMITS -> answering(!cutOff).commits(in);
+      case LAYOUT -> answering(!cutOff).layout(in);
+      case LEARN -> {
+        machine.feed().learn(News.decode(in));
+        yield CompletableFuture.completedFuture(new byte[0]);
+      }
+      case SUBMIT -> submit(in, request);
+      case RAFT_READ -> raftRead(in);
+      default -> receiver.handle(kind, in);
+    };
+  }
+
+  private CompletableFuture<byte[]> raftRead(Decoder in) {
+    ReadService service = answering(raft.getInfo().isLeaderReady());
+    try {
+      return proposer
+          .submit(
+              org.apache.ratis.protocol.RaftClientRequest.readRequestType(),
+              org.apache.ratis.protocol.Message.EMPTY)
+          .handle(
+              (reply, failure) -> {
+                if (failure != null || !reply.isSuccess()) {
+                  throw notReady("does not lead the ledger");
+                }
+                return true;
+              })
+          .thenCompose(_ -> service.read(in));
+    } catch (IOException failure) {
+      throw notReady("does not lead the ledger");
+    }
+  }
+
+  private ReadService answering(boolean inTouch) {
+    if (!trusted || !inTouch) {
+      throw notReady("is " + state());
+    }
+    return reads;
+  }
+
+  private CompletableFuture<byte[]> submit(Decoder in, byte[] request) {
+    if (!raft.getInfo().isLeaderReady()) {
+      throw notReady(trusted ? "does not lead the ledger" : "is " + state());
+    }
+    // Decoding it here keeps out of the log anything that members could not apply.
+    Command command = Codec.command(in);
+    if (in.hasMore() || request.length > RemoteLedger.MAX_COMMAND_BYTES) {
+      throw Decoder.malformed("a command is too long");
+    }
+    if (!trusted && !(command instanceof Command.Restore) && !(command instanceof Command.Open)) {
+      throw notReady("is " + state());
+    }
+    return proposer.propose(Arrays.copyOfRange(request, 1, request.length));
+  }
+
+  private HindsightException notReady(String why) {
+    return new HindsightException(ErrorCode.NOT_READY, members.self() + " " + why);
+  }
+
+  boolean isAlive() {
+    return raft.getInfo().isAlive();
+  }
+
+  boolean isTrusted() {
+    return trusted;
+  }
+
+  String state() {
+    if (!trusted) {
+      return "waiting for " + gate.waitingFor();
+    }
+    return cutOff ? "without a leader" : raft.getInfo().isLeader() ? "leader" : "follower";
+  }
+
+  MemberStatus status() {
+    TermIndex last = raft.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+      last = snapshot.getTermIndex();
+    }
+    return new MemberStatus(
+        members.self(),
+        life,
+        trusted,
+        damaged,
+        Objects.toString(raft.getInfo().getLeaderId(), ""),
+        raft.getInfo().getCurrentTerm(),
+        last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()),
+        machine.catalog().version());
+  }
+
+  /** One step towards being trusted: ask the others, write a barrier, see whether it is applied. */
+  void join() throws IOException {
+    if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
+      if (barrier.join().outcome() instanceof Outcome.Refused refused) {
+        throw new HindsightException(
+            ErrorCode.BAD_REQUEST, "the ledger was not restored: " + refused.message());
+      }
+      if (machine.getLastAppliedTermIndex().getIndex() >= barrier.join().index()) {
+        folder.repaired();
+        damaged = false;
+        gate.trust();
+        ledNanos = System.nanoTime();
+        trusted = true;
+        LOG.info("The ledger member has caught up to version {}", machine.catalog().version());
+        return;
+      }
+    }
+    if (gate.hear(
+        status(), members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS), false)) {
+      gate.fence(status().term());
+      gate.hear(status(), members.statuses(members.others(), true, PROBE_TIMEOUT_MILLIS), true);
+    }
+    if (gate.stage() != StartGate.Stage.SHUT
+        && (barrier == null || barrier.isCompletedExceptionally())) {
+      CompletableFuture<Receipt> opened = deliver(new Command.Open(firstLayout));
+      Command.Restore then = restore;
+      barrier = then == null ? opened : opened.thenCompose(_ -> deliver(then));
+    }
+  }
+
+  private CompletableFuture<Receipt> deliver(Command command) {
+    return new Delivery<>(
+            members,
+            Codec.command(Request.SUBMIT.begin(), command).toBytes(),
+            BARRIER_PATIENCE_MILLIS,
+            BARRIER_LIMIT_MILLIS,
+            Receipt::decode)
+        .run();
+  }
+
+  /** A trusted member's chores. */
+  void tend() {
+    long nowNanos = System.nanoTime();
+    if (raft.getInfo().getLeaderId() != null) {
+      ledNanos = nowNanos;
+    }
+    cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;
+    if (nowNanos - tickedNanos > TICK_NANOS
+        && raft.getInfo().isLeaderReady()
+        && machine.read(LedgerState::floor) < machine.catalog().version()) {
+      tickedNanos = nowNanos;
+      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    proposer.close();
+    receiver.close();
+    server.close();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.hindsight.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * What a member keeps on disk.
+ *
+ * <pre>
+ * raft-1/    Ratis' log and snapshots. The number is the format of the commands in the log
+ * damaged/   a folder that would not open, kept until the member has caught up without it
+ * lock       held while a process uses the folder
+ * </pre>
+ *
+ * <p>A snapshot is "hindsight-ledger" as a string, a format number, the state, and a CRC-32C of all
+ * that in eight bytes.
+ */
+final class MemberFolder implements AutoCloseable {
+  private static final int FORMAT = 1;
+  private static final String SNAPSHOT_MARKER = "hindsight-ledger";
+
+  private final Path raft;
+  private final Path damaged;
+  private final FileChannel lock;
+
+  MemberFolder(Path folder) throws IOException {
+    raft = folder.resolve("raft-" + FORMAT);
+    damaged = folder.resolve("damaged");
+    Files.createDirectories(folder);
+    try (Stream<Path> entries = Files.list(folder)) {
+      if (entries.anyMatch(
+          entry -> entry.getFileName().toString().matches("raft-\\d+") && !entry.equals(raft))) {
+        throw new HindsightException(
+            ErrorCode.UNSUPPORTED, folder + " holds a ledger in a format other than " + FORMAT);
+      }
+    }
+    lock =
+        FileChannel.open(
+            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLock()) {
+      lock.close();
+      throw new HindsightException(
+          ErrorCode.CONFLICT, folder + " is in use by another ledger member");
+    }
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException heldInThisProcess) {
+      return false;
+    }
+  }
+
+  /** The folder for Ratis, without its list of members: that file has no checksum. */
+  Path raft(String group) throws IOException {
+    Files.deleteIfExists(raft.resolve(group).resolve("current").resolve("raft-meta.conf"));
+    return Files.createDirectories(raft);
+  }
+
+  boolean isDamaged() {
+    return Files.exists(damaged);
+  }
+
+  /** A second failure before catching up discards the partial copy and keeps the original. */
+  void setAside() throws IOException {
+    if (isDamaged()) {
+      FileUtils.deleteFully(raft);
+    } else {
+      Files.move(raft, damaged);
+    }
+  }
+
+  void repaired() throws IOException {
+    if (isDamaged()) {
+      FileUtils.deleteFully(damaged);
+    }
+  }
+
+  static void writeSnapshot(Path file, LedgerState state) throws IOException {
+    Encoder out = new Encoder(1 << 20).string(SNAPSHOT_MARKER).number(FORMAT);
+    state.encode(out);
+    out.fixed(checksum(out.array(), out.size()));
+    try (OutputStream stream = new AtomicFileOutputStream(file.toFile())) {
+      stream.write(out.array(), 0, out.size());
+    }
+    sync(requireNonNull(file.getParent()));
+  }
+
+  static LedgerState readSnapshot(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length - Long.BYTES;
+    Decoder in = new Decoder(bytes, 0, length);
+    if (length < 0
+        || new Decoder(bytes, length, Long.BYTES).fixed() != checksum(bytes, length)
+        || !in.string().equals(SNAPSHOT_MARKER)
+        || in.number() != FORMAT) {
+      throw new IOException(file + " is not an intact ledger snapshot of format " + FORMAT);
+    }
+    return LedgerState.decode(in);
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+      channel.force(true);
+    }
+  }
+
+  private static long checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return crc.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

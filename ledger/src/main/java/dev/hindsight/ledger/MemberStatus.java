@@ -1,0 +1,59 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/**
+ * What a ledger member says of itself.
+ *
+ * @param life random, and new at each start or repair
+ * @param trusted whether it has caught up since then, and so votes and answers
+ * @param damaged whether it set its folder aside and has not caught up since
+ * @param leader whom it takes for the leader, or the empty string
+ * @param version the last that it has applied
+ */
+public record MemberStatus(
+    String name,
+    long life,
+    boolean trusted,
+    boolean damaged,
+    String leader,
+    long term,
+    LogEnd log,
+    long version) {
+  /** The last entry of a Raft log. The greater is the better log. */
+  public record LogEnd(long term, long index) implements Comparable<LogEnd> {
+    public static final LogEnd EMPTY = new LogEnd(0, -1);
+
+    @Override
+    public int compareTo(LogEnd other) {
+      return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+    }
+  }
+
+  byte[] toBytes() {
+    return new Encoder()
+        .string(name)
+        .fixed(life)
+        .bool(trusted)
+        .bool(damaged)
+        .string(leader)
+        .number(term)
+        .number(log.term)
+        .signed(log.index)
+        .number(version)
+        .toBytes();
+  }
+
+  static MemberStatus decode(Decoder in) {
+    return new MemberStatus(
+        in.string(),
+        in.fixed(),
+        in.bool(),
+        in.bool(),
+        in.string(),
+        in.number(),
+        new LogEnd(in.number(), in.signed()),
+        in.number());
+  }
+}

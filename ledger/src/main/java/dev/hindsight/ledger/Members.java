@@ -1,0 +1,88 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's nodes as one caller reaches them. Thread-safe. */
+final class Members {
+  private final Network network;
+  private final List<String> names;
+  private volatile List<String> preferred;
+
+  Members(Network network, List<String> names) {
+    if (names.isEmpty() || Set.copyOf(names).size() != names.size()) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the ledger needs distinct members, not " + names);
+    }
+    this.network = network;
+    this.names = List.copyOf(names);
+    List<String> shuffled = new ArrayList<>(names);
+    Collections.shuffle(shuffled);
+    preferred = List.copyOf(shuffled);
+  }
+
+  String self() {
+    return network.self();
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  List<String> others() {
+    return names.stream().filter(name -> !name.equals(self())).toList();
+  }
+
+  int majority() {
+    return names.size() / 2 + 1;
+  }
+
+  /** All members, those most likely to answer first. */
+  List<String> preferred() {
+    return preferred;
+  }
+
+  void prefer(Collection<String> first) {
+    List<String> order = preferred;
+    if (!first.containsAll(order.subList(0, first.size()))) {
+      preferred =
+          order.stream().sorted(Comparator.comparing(name -> !first.contains(name))).toList();
+    }
+  }
+
+  CompletableFuture<byte[]> call(String member, byte[] request, long timeoutMillis) {
+    return network.call(member, Service.LEDGER, request, timeoutMillis);
+  }
+
+  /** Gives null if the member does not answer. */
+  CompletableFuture<@Nullable MemberStatus> status(
+      String member, boolean fence, long timeoutMillis) {
+    return call(member, Request.STATUS.begin().bool(fence).toBytes(), timeoutMillis)
+        .<@Nullable MemberStatus>handle(
+            (reply, failure) -> failure == null ? MemberStatus.decode(new Decoder(reply)) : null);
+  }
+
+  /** Asks at once and waits. Those that do not answer are left out. */
+  List<MemberStatus> statuses(List<String> asked, boolean fence, long timeoutMillis) {
+    List<MemberStatus> answers = new ArrayList<>();
+    for (var pending : asked.stream().map(name -> status(name, fence, timeoutMillis)).toList()) {
+      MemberStatus status = Fiber.<@Nullable MemberStatus>await(pending);
+      if (status != null) {
+        answers.add(status);
+      }
+    }
+    return answers;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+
+/**
+ * Committed changes on their way between members and readers.
+ *
+ * @param known the highest version that the sender knows to be committed, with or without its
+ *     change
+ * @param base the version just before the first change
+ * @param changes each encoded by itself
+ */
+record News(long known, long base, List<byte[]> changes) {
+  static final News NONE = new News(0, 0, List.of());
+
+  long end() {
+    return base + changes.size();
+  }
+
+  /** The changes that follow a version, or none if there is a gap before them. */
+  List<byte[]> after(long version) {
+    return version < base || version >= end()
+        ? List.of()
+        : changes.subList((int) (version - base), changes.size());
+  }
+
+  Encoder encode(Encoder out) {
+    return out.number(known).number(base).list(changes, Encoder::bytes);
+  }
+
+  static News decode(Decoder in) {
+    return new News(in.number(), in.number(), in.list(Decoder::bytes));
+  }
+}

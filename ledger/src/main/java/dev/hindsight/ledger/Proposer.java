@@ -1,0 +1,179 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/**
+ * The leader's queue of commands. Its thread puts all that wait into one Raft entry, one entry at a
+ * time, and answers them once a majority of members know the version that the entry led to.
+ */
+final class Proposer implements AutoCloseable {
+  static final int BATCH_BYTES = 512 << 10;
+
+  private static final int MAX_QUEUED_COMMANDS = 20_000;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final long LEARN_TIMEOUT_MILLIS = 2_000;
+
+  /** An entry costs far more than a command, so entries are spaced out under load. */
+  private static final long PACE_NANOS = Long.getLong("hindsight.ledger.pace", 3_000_000);
+
+  private record Waiting(byte[] command, CompletableFuture<byte[]> receipt) {}
+
+  private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COMMANDS);
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final ClientId clientId = ClientId.randomId();
+  private final RaftServer.Division raft;
+  private final Members members;
+  private final Feed feed;
+  private final Thread thread =
+      Thread.ofPlatform().name("ledger-proposer").daemon().unstarted(this::run);
+  private volatile boolean closed;
+  private long callId;
+
+  Proposer(RaftServer.Division raft, Members members, Feed feed) {
+    this.raft = raft;
+    this.members = members;
+    this.feed = feed;
+    thread.start();
+  }
+
+  /** Takes an encoded command and gives an encoded {@link Receipt}. */
+  CompletableFuture<byte[]> propose(byte[] command) {
+    Waiting waiting = new Waiting(command, new CompletableFuture<>());
+    if (queuedBytes.addAndGet(command.length) > MAX_QUEUED_BYTES || !queue.offer(waiting)) {
+      queuedBytes.addAndGet(-command.length);
+      waiting.receipt.completeExceptionally(
+          new HindsightException(
+              ErrorCode.OVERLOADED, "too many writes are waiting for the ledger"));
+    }
+    return waiting.receipt;
+  }
+
+  private void run() {
+    while (!closed) {
+      List<Waiting> batch = new ArrayList<>();
+      try {
+        batch.add(queue.take());
+        long beganNanos = System.nanoTime();
+        int bytes = batch.getFirst().command.length;
+        for (Waiting next;
+            bytes < BATCH_BYTES && (next = queue.poll()) != null;
+            bytes += next.command.length) {
+          batch.add(next);
+        }
+        queuedBytes.addAndGet(-bytes);
+        commit(batch, bytes);
+        if (bytes < BATCH_BYTES) {
+          LockSupport.parkNanos(beganNanos + PACE_NANOS - System.nanoTime());
+        }
+      } catch (InterruptedException | ExecutionException | IOException | RuntimeException failure) {
+        fail(batch, failure.toString());
+      }
+    }
+    queue.forEach(
+        waiting ->
+            waiting.receipt.completeExceptionally(
+                new HindsightException(ErrorCode.NOT_READY, members.self() + " is stopping")));
+  }
+
+  private void commit(List<Waiting> batch, int bytes)
+      throws IOException, InterruptedException, ExecutionException {
+    Encoder entry =
+        new Encoder(bytes + 16)
+            .list(batch, (out, waiting) -> out.raw(waiting.command, 0, waiting.command.length));
+    RaftClientReply reply =
+        submit(
+                RaftClientRequest.writeRequestType(),
+                Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.array(), 0, entry.size())))
+            .get();
+    if (!reply.isSuccess()) {
+      throw reply.getException();
+    }
+    Decoder results = new Decoder(reply.getMessage().getContent().toByteArray());
+    News news = feed.after(results.number());
+    List<byte[]> outcomes = results.list(Decoder::bytes);
+    spread(news)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                fail(batch, "no majority has heard of the commit");
+                return;
+              }
+              for (int i = 0; i < batch.size(); i++) {
+                batch
+                    .get(i)
+                    .receipt
+                    .complete(Receipt.toBytes(reply.getLogIndex(), outcomes.get(i)));
+              }
+            });
+  }
+
+  synchronized CompletableFuture<RaftClientReply> submit(
+      RaftClientRequest.Type type, Message message) throws IOException {
+    return raft.getRaftServer()
+        .submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(raft.getId())
+                .setGroupId(raft.getMemberId().getGroupId())
+                .setCallId(++callId)
+                .setType(type)
+                .setMessage(message)
+                .build());
+  }
+
+  /** Even an entry with no new version needs this: it may answer a repeat of an earlier write. */
+  private CompletableFuture<Boolean> spread(News news) {
+    CompletableFuture<Boolean> known = new CompletableFuture<>();
+    AtomicInteger missing = new AtomicInteger(members.majority() - 1);
+    AtomicInteger spare = new AtomicInteger(members.names().size() - members.majority());
+    if (missing.get() == 0) {
+      known.complete(true);
+    }
+    byte[] request = news.encode(Request.LEARN.begin()).toBytes();
+    for (String member : members.others()) {
+      members
+          .call(member, request, LEARN_TIMEOUT_MILLIS)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null && missing.decrementAndGet() == 0) {
+                  known.complete(true);
+                } else if (failure != null && spare.decrementAndGet() < 0) {
+                  known.completeExceptionally(failure);
+                }
+              });
+    }
+    return known;
+  }
+
+  private void fail(List<Waiting> batch, String why) {
+    HindsightException failure =
+        new HindsightException(
+            ErrorCode.WRITE_OUTCOME_UNKNOWN, members.self() + " lost the ledger's lead: " + why);
+    batch.forEach(waiting -> waiting.receipt.completeExceptionally(failure));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+}

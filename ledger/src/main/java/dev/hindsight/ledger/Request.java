@@ -1,0 +1,34 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+
+/** The first byte of a message to a member. Ordinals are sent: only append. */
+enum Request {
+  /** A reader's id, the version it has, and {@link News} to write back. Gives a pace and news. */
+  READ,
+  /** {@link News} from the leader. */
+  LEARN,
+  /** A command. Gives a {@link Receipt}, or {@code NOT_READY} from all but the leader. */
+  SUBMIT,
+  COMMITS,
+  LAYOUT,
+  /** Whether to fence off the current term. Gives a {@link MemberStatus}. */
+  STATUS,
+  /** The members to wait for, and a {@link Command.Restore} with which to start again. */
+  OVERRIDE,
+  RAFT_VOTE,
+  RAFT_APPEND,
+  RAFT_SNAPSHOT,
+  RAFT_READ;
+
+  private static final Request[] ALL = values();
+
+  Encoder begin() {
+    return new Encoder().number(ordinal());
+  }
+
+  static Request of(Decoder in) {
+    return in.oneOf(ALL);
+  }
+}

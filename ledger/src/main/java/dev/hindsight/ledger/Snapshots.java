@@ -1,0 +1,131 @@
+package dev.hindsight.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves any number of waiting callers with one {@link ReadRound} at a time. A round runs on the
+ * loop of one of its waiters, and none runs while nobody waits. Thread-safe.
+ */
+final class Snapshots {
+  private final Members members;
+  private final CatalogCopy copy;
+  private final long readerId = ThreadLocalRandom.current().nextLong();
+
+  /** Callers that no round has been begun for yet, by their loop. */
+  private Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> waiting = new HashMap<>();
+
+  private boolean running;
+  private volatile long beganNanos = System.nanoTime();
+  private volatile long paceNanos;
+  private volatile @Nullable Catalog latest;
+
+  Snapshots(Members members, CatalogCopy copy) {
+    this.members = members;
+    this.copy = copy;
+  }
+
+  @Nullable Catalog latest() {
+    return latest;
+  }
+
+  CompletableFuture<Catalog> take() {
+    CompletableFuture<Catalog> snapshot = new CompletableFuture<>();
+    ScheduledExecutorService home = Timers.current();
+    boolean first;
+    synchronized (this) {
+      waiting.computeIfAbsent(home, _ -> new ArrayList<>()).add(snapshot);
+      first = !running;
+      running = true;
+    }
+    if (first) {
+      beginSoon(home);
+    }
+    return snapshot;
+  }
+
+  private void beginSoon(ScheduledExecutorService home) {
+    long delayNanos = beganNanos + paceNanos - System.nanoTime();
+    if (delayNanos > 0) {
+      home.schedule(() -> begin(home), delayNanos, TimeUnit.NANOSECONDS);
+    } else {
+      Timers.run(home, () -> begin(home));
+    }
+  }
+
+  private void begin(ScheduledExecutorService home) {
+    Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> served;
+    synchronized (this) {
+      served = waiting;
+      waiting = new HashMap<>();
+    }
+    beganNanos = System.nanoTime();
+    (Boolean.getBoolean("hindsight.ledger.raftRead")
+            ? raftRead()
+            : new ReadRound(members, copy, readerId, home).run())
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                paceNanos = result.paceNanos();
+                latest = result.catalog();
+              }
+              Consumer<CompletableFuture<Catalog>> finish =
+                  failure == null
+                      ? waiter -> waiter.complete(result.catalog())
+                      : waiter -> waiter.completeExceptionally(failure);
+              // Other loops first: this loop's waiters run their queries before the call returns.
+              List<CompletableFuture<Catalog>> own = requireNonNull(served.remove(home));
+              served.forEach((loop, waiters) -> Timers.run(loop, () -> waiters.forEach(finish)));
+              beginNext(home);
+              own.forEach(finish);
+            });
+  }
+
+  /**
+   * Raft's linearizable read, through the leader. Kept to be measured against the leaderless one.
+   */
+  private CompletableFuture<ReadRound.Result> raftRead() {
+    byte[] request =
+        News.NONE
+            .encode(Request.RAFT_READ.begin().fixed(readerId).signed(copy.version()))
+            .toBytes();
+    return new Delivery<>(
+            members,
+            request,
+            20,
+            4_000,
+            reply -> {
+              long pace = reply.number();
+              News news = News.decode(reply);
+              if (reply.hasMore() && reply.number() > copy.version()) {
+                copy.jumpTo(Catalog.decode(reply));
+              }
+              copy.follow(news);
+              return new ReadRound.Result(requireNonNull(copy.catalog()), pace);
+            })
+        .run();
+  }
+
+  private void beginNext(ScheduledExecutorService last) {
+    ScheduledExecutorService home;
+    synchronized (this) {
+      running = !waiting.isEmpty();
+      if (!running) {
+        return;
+      }
+      home = waiting.containsKey(last) ? last : waiting.keySet().iterator().next();
+    }
+    beginSoon(home);
+  }
+}
