@@ -9,6 +9,7 @@ import dev.hindsight.core.Term;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -26,7 +26,10 @@ import java.util.zip.GZIPInputStream;
  * shard.
  */
 final class StorageMeasurement {
-  private static final int PROBES = 1 << 20;
+  private static final int PROBES = 1 << 18;
+
+  /** Few enough probes to stay in the processor's cache. */
+  private static final int HOT_PROBES = 1 << 9;
 
   private final Random random = new Random(1);
   private final List<Quad> sample = new ArrayList<>();
@@ -103,18 +106,23 @@ final class StorageMeasurement {
     }
   }
 
+  /** Leaves out collections, which mostly copy the sample. */
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
   private void drain() {
-    long start = System.nanoTime();
+    long start = cpuNanos();
     batch.forEach(builder::add);
-    buildNanos += System.nanoTime() - start;
+    buildNanos += cpuNanos() - start;
     batch.clear();
   }
 
   private void run(Path scratch) {
     drain();
-    long start = System.nanoTime();
+    long start = cpuNanos();
     List<Path> files = builder.finish().files();
-    buildNanos += System.nanoTime() - start;
+    buildNanos += cpuNanos() - start;
     System.out.printf(
         "%d edges in %d segments: %.2f million edges/s%n",
         edges, files.size(), 1e3 * edges / buildNanos);
@@ -138,7 +146,7 @@ final class StorageMeasurement {
     }
   }
 
-  /** Each change inserts a quad, and deletes the one from 100,000 changes earlier. */
+  /** Each change inserts a quad, and deletes the one from 20,000 changes earlier. */
   private void churn(ShardStore store) {
     IntFunction<Quad> written =
         number -> {
@@ -146,7 +154,7 @@ final class StorageMeasurement {
           return new Quad(
               like.subject(), like.predicate(), Term.iri("urn:new:" + number), Quads.GRAPH);
         };
-    int changes = 500_000;
+    int changes = 200_000;
     long start = System.nanoTime();
     for (int i = 0; i < changes; i++) {
       int version = (int) store.appliedVersion() + 1;
@@ -154,7 +162,7 @@ final class StorageMeasurement {
           version,
           Change.of(
               List.of(),
-              List.of(written.apply(Math.max(0, version - 100_000))),
+              List.of(written.apply(Math.max(0, version - 20_000))),
               List.of(written.apply(version))));
     }
     store.awaitIdle();
@@ -196,7 +204,7 @@ final class StorageMeasurement {
               i -> cursor.seekTriples(subjects[i], predicates[i], objects[i], null), firstMatch));
       long start = System.nanoTime();
       long rows = 0;
-      while (rows < 30_000_000) {
+      while (rows < 10_000_000) {
         cursor.seekTriples(0, 0, 0, null);
         for (int read = 1; read > 0; rows += read) {
           read = cursor.next(column, null, column, null, 0, column.length);
@@ -215,12 +223,18 @@ final class StorageMeasurement {
   }
 
   private void time(String name, IntConsumer operation) {
+    System.out.printf("%s %d/%d  ", name, nanos(operation, HOT_PROBES), nanos(operation, PROBES));
+  }
+
+  private long nanos(IntConsumer operation, int distinct) {
     long best = Long.MAX_VALUE;
     for (int round = 0; round < 3; round++) {
       long start = System.nanoTime();
-      IntStream.range(0, sample.size()).forEach(operation);
+      for (int i = 0; i < sample.size(); i++) {
+        operation.accept(i & (distinct - 1));
+      }
       best = Math.min(best, System.nanoTime() - start);
     }
-    System.out.printf("%s %d  ", name, best / sample.size());
+    return best / sample.size();
   }
 }
