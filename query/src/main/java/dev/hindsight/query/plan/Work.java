@@ -1,0 +1,27 @@
+package dev.hindsight.query.plan;
+
+/**
+ * What a run did, on all nodes. Unlike its latency, a pause or a queue does not change it.
+ *
+ * @param requests fragments and pages asked of replicas
+ * @param rounds times that the gateway waited for replicas
+ * @param keys terms sent to replicas
+ * @param probes index look-ups
+ * @param entries index entries read
+ * @param cells values that replicas sent back
+ * @param rows rows that passed between operators
+ */
+public record Work(long requests, long rounds, long keys, long probes, long entries, long cells, long rows) {
+  public static final double REQUEST_MICROS = 15;
+  public static final double ROUND_MICROS = 20;
+  public static final double KEY_MICROS = 0.3;
+  public static final double PROBE_MICROS = 0.2;
+  public static final double ENTRY_MICROS = 0.01;
+  public static final double CELL_MICROS = 0.15;
+  public static final double ROW_MICROS = 0.02;
+
+  /** About the CPU time that this work takes. */
+  public double micros() {
+    return requests * REQUEST_MICROS + rounds * ROUND_MICROS + keys * KEY_MICROS + probes * PROBE_MICROS + entries * ENTRY_MICROS + cells * CELL_MICROS + rows * ROW_MICROS;
+  }
+}
