@@ -1,0 +1,132 @@
+package dev.hindsight.engine;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import dev.hindsight.core.Terms;
+/**
+ * Repeated path steps. It first explores from all of a batch's starts together, one round of
+ * requests for each level, and then walks the edges that it found from each start in memory.
+ */
+record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
+  private static final int NODE_BYTES = 32;
+  private static final int EDGE_BYTES = 16;
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    Explored graph = run.local(this, Explored::new);
+    int[] starts = new int[input.size()];
+    int[][] startColumn = input.columns(new int[] {plan.start()});
+    Arrays.setAll(starts, row -> graph.node(startColumn, row));
+    explore(run, graph, starts, input.columns().length);
+
+    Pairs pairs = new Pairs(run, input, sink, (output, nodes, count) -> output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));
+    for (int row = 0; row < starts.length; row++) {
+      int reached = graph.walk(starts[row], plan.reflexive(), plan.transitive());
+      run.passed(reached);
+      int wanted = input.value(plan.end(), row);
+      for (int i = 0; i < reached; i++) {
+        int node = graph.queue[i];
+        if ((wanted == Terms.UNBOUND || wanted == graph.nodes.column(0)[node]) && !pairs.add(row, node)) {
+          return false;
+        }
+      }
+    }
+    return pairs.flush();
+  }
+
+  private void explore(Run run, Explored graph, int[] starts, int slots) {
+    int[] frontier = graph.claim(IntStream.of(starts));
+    while (frontier.length > 0) {
+      int firstEdge = graph.edges;
+      run.reserve((long) NODE_BYTES * frontier.length);
+      for (int first = 0; first < frontier.length; first += run.batchRows()) {
+        int size = Math.min(run.batchRows(), frontier.length - first);
+        int[][] columns = new int[slots][];
+        columns[plan.from()] = Batch.gather(graph.nodes.column(0), Arrays.copyOfRange(frontier, first, first + size), size);
+        step.run(run, new Batch(columns, size), found -> {
+          int[][] from = found.columns(new int[] {plan.from()});
+          int[][] to = found.columns(new int[] {plan.to()});
+          for (int row = 0; row < found.size(); row++) {
+            graph.link(graph.node(from, row), graph.node(to, row));
+          }
+          run.reserve((long) EDGE_BYTES * found.size());
+          return true;
+        });
+      }
+      frontier = plan.transitive() ? graph.claim(Arrays.stream(graph.target, firstEdge, graph.edges)) : new int[0];
+    }
+  }
+
+  /** The part of the graph seen so far. Nodes are numbered densely, and edges from 1. */
+  private static final class Explored {
+    final TupleSet nodes = new TupleSet(1);
+    final BitSet expanded = new BitSet();
+    int[] lastEdge = new int[16];
+    int[] visited = new int[16];
+    int[] queue = new int[16];
+    int[] target = new int[16];
+    int[] previousEdge = new int[16];
+    int edges = 1;
+    int walks;
+
+    int node(int[][] column, int row) {
+      int node = nodes.add(column, row);
+      if (node == lastEdge.length) {
+        lastEdge = Arrays.copyOf(lastEdge, 2 * node);
+        visited = Arrays.copyOf(visited, 2 * node);
+        queue = new int[2 * node];
+      }
+      return node;
+    }
+
+    void link(int from, int to) {
+      if (edges == target.length) {
+        target = Arrays.copyOf(target, 2 * edges);
+        previousEdge = Arrays.copyOf(previousEdge, 2 * edges);
+      }
+      target[edges] = to;
+      previousEdge[edges] = lastEdge[from];
+      lastEdge[from] = edges++;
+    }
+
+    /** Those of the nodes whose edges have not been asked for. */
+    int[] claim(IntStream candidates) {
+      IntStream.Builder fresh = IntStream.builder();
+      candidates.forEach(node -> {
+        if (!expanded.get(node)) {
+          expanded.set(node);
+          fresh.add(node);
+        }
+      });
+      return fresh.build().toArray();
+    }
+
+    /** Fills the queue with the nodes that a start reaches, and counts them. */
+    int walk(int start, boolean reflexive, boolean transitive) {
+      walks++;
+      int count = 0;
+      if (reflexive) {
+        visited[start] = walks;
+        queue[count++] = start;
+      }
+      int next = count;
+      count = visitNeighbours(start, count);
+      while (transitive && next < count) {
+        count = visitNeighbours(queue[next++], count);
+      }
+      return count;
+    }
+
+    private int visitNeighbours(int node, int queued) {
+      int count = queued;
+      for (int edge = lastEdge[node]; edge != 0; edge = previousEdge[edge]) {
+        if (visited[target[edge]] != walks) {
+          visited[target[edge]] = walks;
+          queue[count++] = target[edge];
+        }
+      }
+      return count;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.hindsight.engine;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.storage.ShardView;
+import java.util.stream.Stream;
+/** Probes the local shard once for each input row, reading matches straight into columns. */
+final class MatchOperator implements Operator {
+  private static final int PLACES = 4;
+  private static final int NO_SLOT = -1;
+
+  private final Plan.Match plan;
+  private final List<Operand> operands;
+  private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
+  private final boolean repeatsVariable;
+
+  MatchOperator(Plan.Match plan) {
+    this.plan = plan;
+    operands = Stream.of(plan.subject(), plan.predicate(), plan.object(), plan.graph()).filter(Objects::nonNull).toList();
+    for (int place = 0; place < operands.size(); place++) {
+      if (operands.get(place) instanceof Operand.Variable(int slot)) {
+        slots[place] = slot;
+      }
+    }
+    int[] used = Arrays.stream(slots).filter(slot -> slot != NO_SLOT).toArray();
+    repeatsVariable = Arrays.stream(used).distinct().count() < used.length;
+  }
+
+  @Override
+  public boolean run(Run anyRun, Batch input, Sink sink) {
+    ShardRun run = (ShardRun) anyRun;
+    ShardView.Cursor cursor = run.view().cursor();
+    int[] ids = new int[PLACES];
+    for (int place = 0; place < operands.size(); place++) {
+      ids[place] = run.constant(operands.get(place));
+    }
+    boolean firstOnly = plan.firstOnly() && !repeatsVariable;
+    int capacity = Math.min(run.batchRows(), Math.max(32, 2 * input.size()));
+    int[][] found = grow(new int[PLACES][], capacity);
+    int[] origins = new int[capacity];
+    int count = 0;
+    for (int row = 0; row < input.size(); row++) {
+      for (int place = 0; place < PLACES; place++) {
+        if (slots[place] != NO_SLOT) {
+          ids[place] = input.value(slots[place], row);
+        }
+      }
+      boolean more = run.seek(cursor, ids, plan.graph() != null);
+      while (more) {
+        int room = firstOnly ? 1 : capacity - count;
+        int read = cursor.next(found[0], found[1], found[2], found[3], count, count + room);
+        Arrays.fill(origins, count, count + read, row);
+        count += read;
+        run.scanned(read);
+        more = read == room && !firstOnly;
+        if (count == capacity && capacity < run.batchRows()) {
+          capacity = Math.min(run.batchRows(), 4 * capacity);
+          found = grow(found, capacity);
+          origins = Arrays.copyOf(origins, capacity);
+        } else if (count == capacity) {
+          if (!output(input, origins, found, count).pushTo(sink)) {
+            return false;
+          }
+          found = grow(new int[PLACES][], capacity);
+          count = 0;
+        }
+      }
+    }
+    return count == 0 || output(input, origins, found, count).pushTo(sink);
+  }
+
+  private int[][] grow(int[][] found, int capacity) {
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT) {
+        found[place] = found[place] == null ? new int[capacity] : Arrays.copyOf(found[place], capacity);
+      }
+    }
+    return found;
+  }
+
+  private Batch output(Batch input, int[] origins, int[][] found, int count) {
+    Batch output = input.select(origins, count);
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT) {
+        output.columns()[slots[place]] = found[place];
+      }
+    }
+    return repeatsVariable ? output.where(row -> agrees(output, found, row)) : output;
+  }
+
+  private boolean agrees(Batch output, int[][] found, int row) {
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT && found[place][row] != output.value(slots[place], row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

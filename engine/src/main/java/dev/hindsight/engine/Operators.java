@@ -1,0 +1,88 @@
+package dev.hindsight.engine;
+
+import dev.hindsight.functions.Evaluator;
+import dev.hindsight.algebra.Expression;
+import java.util.List;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Terms;
+/** Turns plans into operators, and holds those that are a few lines long. */
+public final class Operators {
+  private Operators() {}
+
+  public static Operator compile(Plan plan) {
+    return switch (plan) {
+      case Plan.Match match -> new MatchOperator(match);
+      case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
+      case Plan.Filter(var condition) -> filter(Evaluator.compile(condition));
+      case Plan.Bind(var slot, var value) -> bind(slot, value);
+      case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
+      case Plan.Exists(var pattern, var origin, var mark) -> new ExistsOperator(compile(pattern), origin, mark);
+      case Plan.Union(var branches) -> new UnionOperator(branches.stream().map(Operators::compile).toList());
+      case Plan.Values values -> new HashJoinOperator(values(values), values.slots());
+      case Plan.HashJoin(var right, var slots) -> new HashJoinOperator(compile(right), slots);
+      case Plan.Minus(var right, var slots) -> minus(new HashJoinOperator(compile(right), slots));
+      case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
+      case Plan.ForEach(var slot, var parameter, var body) -> forEach(slot, parameter, compile(body));
+      case Plan.Group group -> new GroupOperator(group);
+      case Plan.Order order -> new OrderOperator(order);
+      case Plan.Distinct(var input, var slots) -> new DistinctOperator(compile(input), slots);
+      case Plan.Window(var input, var offset, var limit) -> new WindowOperator(compile(input), offset, limit);
+      case Plan.External(var operator) -> operator;
+    };
+  }
+
+  private static Operator filter(Evaluator condition) {
+    return (run, input, sink) -> input.where(row -> condition.test(run, input.columns(), row)).pushTo(sink);
+  }
+
+  private static Operator bind(int slot, Expression expression) {
+    Evaluator value = Evaluator.compile(expression);
+    return (run, input, sink) -> {
+      int[] values = new int[input.size()];
+      for (int row = 0; row < values.length; row++) {
+        int id = value.value(run, input.columns(), row);
+        values[row] = id == Terms.UNBOUND ? input.value(slot, row) : id;
+      }
+      int[] earlier = input.column(slot);
+      Batch bound = input.with(slot, values);
+      return (earlier == null ? bound : bound.where(row -> earlier[row] == Terms.UNBOUND || earlier[row] == values[row])).pushTo(sink);
+    };
+  }
+
+  private static Operator values(Plan.Values values) {
+    return (run, unit, sink) -> {
+      int[][] columns = unit.columns().clone();
+      List<List<Operand>> rows = values.rows();
+      for (int i = 0; i < values.slots().length; i++) {
+        int[] column = new int[rows.size()];
+        for (int row = 0; row < column.length; row++) {
+          column[row] = run.constant(rows.get(row).get(i));
+        }
+        columns[values.slots()[i]] = column;
+      }
+      return new Batch(columns, rows.size()).pushTo(sink);
+    };
+  }
+
+  private static Operator minus(HashJoinOperator right) {
+    return (run, input, sink) -> {
+      Table table = right.table(run, input);
+      return input.where(row -> !table.subtracts(run, input, row)).pushTo(sink);
+    };
+  }
+
+  private static Operator forEach(int slot, int parameter, Operator body) {
+    return (run, input, sink) -> {
+      TupleSet seen = new TupleSet(1);
+      int[][] column = input.columns(new int[] {slot});
+      for (int row = 0; row < input.size(); row++) {
+        int value = column[0][row];
+        if (seen.addIfNew(column, row)
+            && !run.withParameter(parameter, run.terms().term(value), () -> body.run(run, input.where(other -> column[0][other] == value), sink))) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+}

@@ -1,0 +1,95 @@
+package dev.hindsight.engine;
+
+import dev.hindsight.algebra.Algebra;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.hindsight.functions.Evaluator;
+import java.util.List;
+import dev.hindsight.functions.TermOrder;
+/** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
+final class OrderOperator implements Operator {
+  private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
+
+  private final Operator source;
+  private final List<Algebra.SortKey> keys;
+  private final List<Evaluator> evaluators;
+  private final long needed;
+
+  OrderOperator(Plan.Order order) {
+    source = Operators.compile(order.input());
+    keys = order.keys();
+    evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
+    needed = order.needed();
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    List<Batch> held = new ArrayList<>();
+    long[] rows = {0};
+    long rowBytes = Table.bytes(input.columns().length / 2, 1);
+    source.run(run, input, batch -> {
+      held.add(batch);
+      rows[0] += batch.size();
+      run.reserve(rowBytes * batch.size());
+      if ((rows[0] - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
+        Batch all = Buffer.concatenate(held);
+        held.clear();
+        held.add(all.select(sort(run, all), (int) needed));
+        run.release(rowBytes * (rows[0] - needed));
+        rows[0] = needed;
+      }
+      return true;
+    });
+    boolean wanted = true;
+    if (!held.isEmpty()) {
+      Batch all = Buffer.concatenate(held);
+      int[] order = sort(run, all);
+      int count = (int) Math.min(needed, all.size());
+      for (int first = 0; wanted && first < count; first += run.batchRows()) {
+        int size = Math.min(run.batchRows(), count - first);
+        run.passed(size);
+        wanted = sink.accept(all.select(Arrays.copyOfRange(order, first, first + size), size));
+      }
+    }
+    run.release(rowBytes * rows[0]);
+    return wanted;
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    source.prefetch(run, input);
+  }
+
+  /** Sorts by each key in turn, looking at later keys only for ties among the rows needed. */
+  private int[] sort(Run run, Batch all) {
+    int[] order = new int[all.size()];
+    Arrays.setAll(order, row -> row);
+    sort(run, all, order, 0, order.length, 0);
+    return order;
+  }
+
+  private void sort(Run run, Batch all, int[] order, int from, int to, int key) {
+    int count = to - from;
+    if (count < 2 || key == keys.size()) {
+      return;
+    }
+    run.passed(4L * count);
+    int[] values = new int[count];
+    Arrays.setAll(values, i -> evaluators.get(key).value(run, all.columns(), order[from + i]));
+    int[] ranks = TermOrder.ranks(run.terms(), values, count);
+    long sign = keys.get(key).descending() ? -1 : 1;
+    long[] ranked = new long[count];
+    Arrays.setAll(ranked, i -> (sign * ranks[i] << Integer.SIZE) | order[from + i]);
+    Arrays.sort(ranked);
+    for (int i = 0; i < count; i++) {
+      order[from + i] = (int) ranked[i];
+    }
+    int start = 0;
+    for (int end = 1; end <= count && from + start < needed; end++) {
+      if (end == count || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
+        sort(run, all, order, from + start, from + end, key + 1);
+        start = end;
+      }
+    }
+  }
+}

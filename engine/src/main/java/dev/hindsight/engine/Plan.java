@@ -1,0 +1,73 @@
+package dev.hindsight.engine;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+/** A physical plan. All but {@link External} can be sent to a replica. */
+public sealed interface Plan {
+  /**
+   * A pattern in the local shard.
+   *
+   * @param graph null for the default graph
+   * @param firstOnly whether one match for each input row is enough
+   */
+  record Match(Operand subject, Operand predicate, Operand object, @Nullable Operand graph, boolean firstOnly) implements Plan {}
+
+  /** Stages, each feeding the next. */
+  record Sequence(List<Stage> stages) implements Plan {}
+
+  record Filter(Expression condition) implements Plan {}
+
+  /** Binds a slot. A row that has another value there is dropped; an error binds nothing. */
+  record Bind(int slot, Expression value) implements Plan {}
+
+  /** Extends the rows that it can, and keeps the others. It numbers rows in {@code origin}. */
+  record LeftJoin(Plan right, int origin) implements Plan {}
+
+  /** Binds {@code mark} to whether the pattern extends the row. */
+  record Exists(Plan pattern, int origin, int mark) implements Plan {}
+
+  record Union(List<Plan> branches) implements Plan {}
+
+  /** Inline rows. A variable stands for UNDEF. */
+  record Values(int[] slots, List<List<Operand>> rows) implements Plan {}
+
+  /** Runs a plan once, on its own, and joins the slots of its solutions to the input. */
+  record HashJoin(Plan right, int[] slots) implements Plan {}
+
+  /** SPARQL's MINUS in general, for operands with no variable that both always bind. */
+  record Minus(Plan right, int[] slots) implements Plan {}
+
+  /** Binds {@code end} to each term that repeating a step reaches from a bound {@code start}. */
+  record Closure(int start, int end, Plan step, int from, int to, boolean reflexive, boolean transitive) implements Plan {}
+
+  /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
+  record ForEach(int slot, int parameter, Plan body) implements Plan {}
+
+  /** This and the next three see all solutions of their input, so they run once: on the unit batch. */
+  record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}
+
+  /** Sorts. Rows after the first {@code needed} may be left out. */
+  record Order(Plan input, List<Algebra.SortKey> keys, long needed) implements Plan {}
+
+  record Distinct(Plan input, int[] slots) implements Plan {}
+
+  record Window(Plan input, long offset, long limit) implements Plan {}
+
+  /** An operator that only a gateway has. */
+  record External(Operator operator) implements Plan {}
+
+  /**
+   * One stage of a {@link Sequence}.
+   *
+   * @param item the counter of its rows, or {@link #UNCOUNTED}
+   * @param dead slots that nothing reads after it
+   * @param anchor the stage whose input is a good guess of its own, for prefetching; itself if none
+   */
+  record Stage(Plan plan, int item, int[] dead, int anchor) {
+    public static final int UNCOUNTED = -1;
+  }
+}

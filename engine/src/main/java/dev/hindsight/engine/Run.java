@@ -1,0 +1,171 @@
+package dev.hindsight.engine;
+
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.functions.Scope;
+import java.util.function.Supplier;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+/** The state of one execution of a plan: its terms, parameters, counters and limits. */
+public abstract class Run implements Scope {
+  /** Rows or index entries between looks at the clock. */
+  private static final int EFFORT_BETWEEN_CHECKS = 4096;
+
+  private static final int CHECKPOINT_EFFORT = 256;
+
+  private final long nowMillis;
+  private final long memoryLimitBytes;
+  private final int batchRows;
+  private final long[] rowsIn;
+  private final long[] rowsOut;
+  private Term[] parameters;
+  private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
+  private long rowsPassed;
+  private long effort;
+  private long reservedBytes;
+
+  protected Run(Term[] parameters, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+    this.parameters = parameters;
+    this.nowMillis = nowMillis;
+    this.batchRows = batchRows;
+    this.memoryLimitBytes = memoryLimitBytes;
+    rowsIn = new long[items];
+    rowsOut = new long[items];
+  }
+
+  /** Called every few thousand rows: the time to stop, or to let other work run. */
+  protected abstract void breathe();
+
+  /** The memory that this run's terms take. */
+  protected abstract long termBytes();
+
+  @Override
+  public final Term parameter(int index) {
+    return parameters[index];
+  }
+
+  @Override
+  public final long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public final void checkpoint() {
+    spend(CHECKPOINT_EFFORT);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each key belongs to one operator, which keeps one type under it.
+  public final <T> T local(Object key, Supplier<T> initial) {
+    Object value = locals.get(key);
+    if (value == null) {
+      value = initial.get();
+      locals.put(key, value);
+    }
+    return (T) value;
+  }
+
+  public final @Nullable Object existing(Object key) {
+    return locals.get(key);
+  }
+
+  public final void forget(Object key) {
+    locals.remove(key);
+  }
+
+  /** Drops all that operators remember, and the memory reserved for it. */
+  protected final void forgetAll() {
+    locals.clear();
+    reservedBytes = 0;
+  }
+
+  /** The term of a constant or parameter; null for a variable. */
+  public final @Nullable Term term(Operand operand) {
+    return switch (operand) {
+      case Operand.Constant(Term term) -> term;
+      case Operand.Parameter(int index) -> parameters[index];
+      case Operand.Variable _ -> null;
+    };
+  }
+
+  /** The id of a constant or parameter; unbound for a variable. */
+  public final int constant(Operand operand) {
+    Term term = term(operand);
+    return term == null ? Terms.UNBOUND : terms().intern(term);
+  }
+
+  /** Runs a body with one more parameter, and with nothing remembered from other values of it. */
+  final boolean withParameter(int index, Term value, BooleanSupplier body) {
+    Term[] outerParameters = parameters;
+    IdentityHashMap<Object, Object> outerLocals = locals;
+    parameters = Arrays.copyOf(parameters, Math.max(parameters.length, index + 1));
+    parameters[index] = value;
+    locals = new IdentityHashMap<>(8);
+    try {
+      return body.getAsBoolean();
+    } finally {
+      parameters = outerParameters;
+      locals = outerLocals;
+    }
+  }
+
+  /** The rows at which a batch is full. */
+  public final int batchRows() {
+    return batchRows;
+  }
+
+  public final void count(int item, long in, long out) {
+    if (item >= 0) {
+      rowsIn[item] += in;
+      rowsOut[item] += out;
+    }
+  }
+
+  public final long[] rowsIn() {
+    return rowsIn;
+  }
+
+  public final long[] rowsOut() {
+    return rowsOut;
+  }
+
+  /** Accounts for rows that an operator handled. */
+  public final void passed(long rows) {
+    rowsPassed += rows;
+    spend(rows);
+  }
+
+  public final long rowsPassed() {
+    return rowsPassed;
+  }
+
+  protected final void spend(long amount) {
+    effort += amount;
+    if (effort >= EFFORT_BETWEEN_CHECKS) {
+      effort = 0;
+      reserve(0);
+      breathe();
+    }
+  }
+
+  /** Accounts for memory that an operator holds, and fails the run if it is too much. */
+  public void reserve(long bytes) {
+    reservedBytes += bytes;
+    if (bytesHeld() > memoryLimitBytes) {
+      throw new HindsightException(ErrorCode.MEMORY_LIMIT, "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
+    }
+  }
+
+  public final void release(long bytes) {
+    reservedBytes -= bytes;
+  }
+
+  protected final long bytesHeld() {
+    return reservedBytes + termBytes();
+  }
+}

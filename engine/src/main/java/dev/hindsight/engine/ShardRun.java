@@ -1,0 +1,113 @@
+package dev.hindsight.engine;
+
+import java.util.Arrays;
+import dev.hindsight.algebra.Dataset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import static java.util.Objects.requireNonNull;
+/** A run inside one shard, where {@link Plan.Match} can read. Its ids are the shard's own. */
+public abstract class ShardRun extends Run implements Terms {
+  private static final int PROBE_EFFORT = 8;
+  private static final int BATCH_ROWS = 4096;
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private final ShardView view;
+  private final int @Nullable [] defaultGraphs;
+  private final int @Nullable [] namedGraphs;
+
+  /** Terms that the shard lacks. Their ids here are negative. */
+  private @Nullable TermTable strangers;
+
+  private long probes;
+  private long entries;
+
+  protected ShardRun(ShardView view, Term[] parameters, Dataset dataset, long nowMillis, int items) {
+    super(parameters, nowMillis, items, BATCH_ROWS, MEMORY_LIMIT_BYTES);
+    this.view = view;
+    defaultGraphs = present(view, dataset.defaultGraphs());
+    namedGraphs = present(view, dataset.namedGraphs());
+  }
+
+  @Override
+  public final Terms terms() {
+    return this;
+  }
+
+  @Override
+  public final int intern(byte[] array, int offset, int length) {
+    int id = view.find(array, offset, length);
+    if (id != ShardView.ANY) {
+      return id;
+    }
+    if (strangers == null) {
+      strangers = new TermTable();
+    }
+    return -strangers.intern(array, offset, length);
+  }
+
+  @Override
+  public final void read(int id, Slice into) {
+    if (id > 0) {
+      view.read(id, into);
+    } else {
+      requireNonNull(strangers).read(-id, into);
+    }
+  }
+
+  @Override
+  protected final long termBytes() {
+    return strangers == null ? 0 : strangers.bytesUsed();
+  }
+
+  /** Positions a cursor, or returns false if nothing can match. */
+  final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
+    probes++;
+    spend(PROBE_EFFORT);
+    int graph = ids[3];
+    if ((ids[0] | ids[1] | ids[2] | graph) < 0) {
+      return false;
+    }
+    int[] graphs = named ? namedGraphs : defaultGraphs;
+    if (graph != ShardView.ANY) {
+      if (graphs != null && Arrays.binarySearch(graphs, graph) < 0) {
+        return false;
+      }
+      graphs = new int[] {graph};
+    }
+    if (graphs != null && graphs.length == 0) {
+      return false;
+    }
+    if (named) {
+      cursor.seekQuads(ids[0], ids[1], ids[2], graphs);
+    } else {
+      cursor.seekTriples(ids[0], ids[1], ids[2], graphs);
+    }
+    return true;
+  }
+
+  final ShardView view() {
+    return view;
+  }
+
+  final void scanned(int count) {
+    entries += count;
+    spend(count);
+  }
+
+  public final long probes() {
+    return probes;
+  }
+
+  public final long entries() {
+    return entries;
+  }
+
+  private static int @Nullable [] present(ShardView view, @Nullable List<Term> graphs) {
+    return graphs == null ? null : graphs.stream().mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length)).filter(id -> id != ShardView.ANY).sorted().distinct().toArray();
+  }
+}

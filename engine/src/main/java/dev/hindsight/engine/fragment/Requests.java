@@ -1,0 +1,55 @@
+package dev.hindsight.engine.fragment;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.engine.Run;
+import dev.hindsight.core.Term;
+/**
+ * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
+ *
+ * <pre>
+ * OPEN   shard, version, last commit, rows wanted, milliseconds left, now, fragment, dataset,
+ *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
+ * NEXT   cursor, rows wanted
+ * CLOSE  cursor
+ * </pre>
+ */
+public final class Requests {
+  enum Kind { OPEN, NEXT, CLOSE }
+
+  private Requests() {}
+
+  /** Writes an OPEN up to its key count. */
+  public static void open(Encoder out, int shard, long version, long lastCommit, int pageRows, long millisLeft, Fragment fragment, byte[] fragmentBytes, Dataset dataset, Run run) {
+    out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
+    out.number(pageRows).number(Math.max(0, millisLeft)).number(run.nowMillis());
+    out.raw(fragmentBytes, 0, fragmentBytes.length);
+    writeGraphs(out, dataset.defaultGraphs());
+    writeGraphs(out, dataset.namedGraphs());
+    for (int index : fragment.parameters()) {
+      out.term(run.parameter(index));
+    }
+  }
+
+  public static byte[] next(long cursor, int pageRows) {
+    return new Encoder().number(Kind.NEXT.ordinal()).fixed(cursor).number(pageRows).toBytes();
+  }
+
+  public static byte[] close(long cursor) {
+    return new Encoder().number(Kind.CLOSE.ordinal()).fixed(cursor).toBytes();
+  }
+
+  static Dataset readDataset(Decoder in) {
+    return new Dataset(in.bool() ? in.list(Decoder::term) : null, in.bool() ? in.list(Decoder::term) : null);
+  }
+
+  private static void writeGraphs(Encoder out, @Nullable List<Term> graphs) {
+    out.bool(graphs != null);
+    if (graphs != null) {
+      out.list(graphs, Encoder::term);
+    }
+  }
+}
