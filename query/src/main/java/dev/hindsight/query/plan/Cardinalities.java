@@ -1,0 +1,149 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.storage.Degrees;
+import dev.hindsight.algebra.Expression;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+/** Fan-outs from the catalog's counts alone, and the signatures under which history knows them. */
+final class Cardinalities {
+  /**
+   * Terms reached over an edge are more often hubs than terms drawn at random. At 0 their degree
+   * would be the mean, and at 1 the mean weighted by degree.
+   */
+  private static final double HUB_BIAS = 0.4;
+
+  private final Outline outline;
+  private final long shapeClass;
+  private final Sources sources;
+  private final Tallies tallies;
+  private final Tallies.@Nullable Tally[] byItem;
+  private final long[] predicateHashes;
+
+  Cardinalities(Outline outline, Catalog catalog, long shapeClass, Sources sources) {
+    this.outline = outline;
+    this.shapeClass = shapeClass;
+    this.sources = sources;
+    tallies = Tallies.of(catalog);
+    byItem = new Tallies.Tally[outline.items()];
+    predicateHashes = new long[outline.items()];
+  }
+
+  /** Matches for each row, when only the variables in {@code bound} restrict the pattern. */
+  double fanOut(Item item, Pattern pattern, Flow flow, Slots bound) {
+    Tallies.Tally tally = tally(item, pattern);
+    Counts counts = tally.counts();
+    if (sources.of(item.id()) == 0) {
+      return 0;
+    }
+    double triples = (double) Math.max(1, counts.triples());
+    double matches = triples * share(item, pattern, true, tally, flow, bound) * share(item, pattern, false, tally, flow, bound);
+    if (pattern.fixedPredicate() == null && isBound(pattern.predicate(), bound)) {
+      matches /= 10;
+    }
+    boolean closed = isBound(pattern.subject(), bound) && isBound(pattern.object(), bound);
+    // People ask about things that are related, so a check passes far more often than by chance.
+    return closed ? Math.clamp(Math.pow(matches, 0.75), 1e-3, 1) : matches;
+  }
+
+  /** The flow after a pattern, with the origins of the variables that it binds. */
+  Flow after(Item item, Pattern pattern, Flow flow, double fanOut) {
+    Counts counts = tally(item, pattern).counts();
+    Flow next = flow.after(item.variables(), fanOut);
+    double reached = flow.distinct(pattern.variables().and(flow.possible())) * fanOut;
+    long signature = signature(item, pattern, flow, flow.possible(), false);
+    for (int end = 0; end < 2; end++) {
+      if ((end == 0 ? pattern.subject() : pattern.object()) instanceof Operand.Variable(int slot) && !flow.possible().has(slot)) {
+        double domain = (double) Math.max(1, (end == 0 ? counts.subjects() : counts.objects()).distinct());
+        next = next.withOrigin(slot, new Flow.Origin(Math.min(reached, domain), domain, signature + end));
+      }
+    }
+    return next;
+  }
+
+  /** A hash of what a step asks and, if {@code deep}, of what bound its variables. */
+  long signature(Item item, Pattern pattern, Flow flow, Slots bound, boolean deep) {
+    tally(item, pattern);
+    long hash = predicateHashes[item.id()];
+    for (int end = 0; end < 2; end++) {
+      Operand place = end == 0 ? pattern.subject() : pattern.object();
+      hash = mix(hash, switch (place) {
+        case Operand.Variable(int slot) when bound.has(slot) -> deep ? flow.origin(slot).signature() + 2 : 2;
+        case Operand.Variable _ -> 1;
+        case Operand.Parameter _ -> 8L + ShapeClass.weight(outline, shapeClass, item.id(), end == 0);
+        case Operand.Constant(Term term) -> term.hash();
+      });
+    }
+    return hash;
+  }
+
+  static long signature(Expression expression, Flow flow) {
+    return switch (expression) {
+      case Operand.Variable(int slot) -> flow.origin(slot).signature();
+      case Expression.Call(var function, var arguments) -> {
+        long hash = function.hashCode();
+        for (Expression argument : arguments) {
+          hash = mix(hash, signature(argument, flow));
+        }
+        yield hash;
+      }
+      default -> 1;
+    };
+  }
+
+  static double selectivity(Expression condition) {
+    if (!(condition instanceof Expression.Call(var function, var arguments))) {
+      return 0.5;
+    }
+    return switch (function) {
+      case "=", "sameterm" -> arguments.getFirst() instanceof Expression.Call call && call.function().equals("lang") ? 0.8 : 0.1;
+      case "regex", "contains", "strstarts", "strends" -> 0.1;
+      case "!=", "notin" -> 0.95;
+      case "in" -> Math.min(0.8, 0.15 * (arguments.size() - 1));
+      case "!" -> 1 - 0.9 * selectivity(arguments.getFirst());
+      case "||" -> Math.min(0.95, arguments.stream().mapToDouble(Cardinalities::selectivity).sum());
+      default -> 0.5;
+    };
+  }
+
+  static long mix(long hash, long value) {
+    long mixed = (hash ^ Long.rotateLeft(value, 23)) * 0x9E3779B97F4A7C15L;
+    return mixed ^ (mixed >>> 29);
+  }
+
+  /** The share of the predicate's triples that agree with one end of the pattern. */
+  private double share(Item item, Pattern pattern, boolean subject, Tallies.Tally tally, Flow flow, Slots bound) {
+    Degrees degrees = subject ? tally.counts().subjects() : tally.counts().objects();
+    double[] byWeight = subject ? tally.subjectsByWeight() : tally.objectsByWeight();
+    double triples = (double) Math.max(1, tally.counts().triples());
+    double distinct = (double) Math.max(1, degrees.distinct());
+    double mean = triples / distinct;
+    double biased = mean * Math.pow(Math.max(1, degrees.squaredSum() / triples / mean), HUB_BIAS);
+    double degree = switch (subject ? pattern.subject() : pattern.object()) {
+      case Operand.Variable(int slot) when bound.has(slot) -> biased * Math.sqrt(Math.min(1, distinct / flow.origin(slot).domain()));
+      case Operand.Variable _ -> triples;
+      case Operand.Constant(Term term) -> Math.max(byWeight[0], (double) degrees.heavyDegree(term.hash()));
+      case Operand.Parameter _ -> byWeight[ShapeClass.weight(outline, shapeClass, item.id(), subject)];
+    };
+    return Math.min(1, degree / triples);
+  }
+
+  private Tallies.Tally tally(Item item, Pattern pattern) {
+    Tallies.Tally tally = byItem[item.id()];
+    if (tally == null) {
+      Term predicate = pattern.fixedPredicate();
+      tally = tallies.tally(predicate, sources.of(item.id()));
+      byItem[item.id()] = tally;
+      predicateHashes[item.id()] = predicate == null ? 0 : predicate.hash();
+    }
+    return tally;
+  }
+
+  private static boolean isBound(Operand place, Slots bound) {
+    return !(place instanceof Operand.Variable) || bound.has(place);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Algebra;
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import java.util.List;
+import java.util.Objects;
+import dev.hindsight.algebra.Operand;
+/** Predicts the rows and the {@link Work} of one more item in a plan. */
+final class CostModel {
+  private static final double EXPRESSION_MICROS = 0.05;
+  private static final double WALK_LEVELS = 4;
+  private static final double UNKNOWN_ROWS = 100;
+
+  private final Sources sources;
+  private final Cardinalities cardinalities;
+  private final Estimates estimates;
+  private final BiFunction<Block, Flow, Partial> planner;
+
+  /** What an item does, apart from where it runs. */
+  private record Effect(double fanOut, double micros, boolean learnable, List<Partial> nested) {}
+
+  CostModel(Sources sources, Cardinalities cardinalities, Estimates estimates, BiFunction<Block, Flow, Partial> planner) {
+    this.sources = sources;
+    this.cardinalities = cardinalities;
+    this.estimates = estimates;
+    this.planner = planner;
+  }
+
+  Partial append(Partial plan, int position, Choices.Method method, long entry) {
+    Item item = plan.block().items().get(position);
+    Flow flow = plan.flow();
+    boolean whole = Planner.sendsAll(item, method);
+    Site site = plan.site() == null || !whole ? null : plan.site().extend(item, flow.certain(), flow.possible(), sources);
+    boolean joins = site != null;
+    if (!joins) {
+      site = Site.start(item, flow.certain(), sources);
+    }
+    Slots keys = Planner.keys(item, method, flow.possible());
+    double keyCount = flow.distinct(keys);
+    double sharing = joins ? plan.sharing() : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
+    double micros = joins ? plan.settledMicros() : plan.micros();
+
+    Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature(item, flow));
+    Effect effect = effect(item, method, flow);
+    double fanOut = effect.learnable ? estimates.fanOut(step, effect.fanOut) : effect.fanOut;
+    int cells = item.variables().possible().minus(keys).size();
+    Flow next;
+    if (item.operation() instanceof Pattern pattern) {
+      next = cardinalities.after(item, pattern, flow, fanOut);
+      double fetched = whole ? fanOut : estimates.fanOut(new Step(item.id(), -1, entry, cardinalities.signature(item, pattern, flow, keys, true)), cardinalities.fanOut(item, pattern, flow, keys));
+      double probes = flow.rows() * sharing;
+      micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
+      micros += joins ? 0 : dispatch(item, pattern, keys, keyCount);
+      micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
+    } else {
+      next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);
+      // Its own blocks were costed as if the gateway drove them; in a store their messages are free.
+      double own = effect.micros * (item.operation() instanceof Operation.Walk ? Math.max(1, fanOut / effect.fanOut) : 1);
+      micros += site == null || item.isEager() ? own : own / 4 + (joins ? 0 : Work.ROUND_MICROS + Work.REQUEST_MICROS);
+    }
+    micros += next.rows() * Work.ROW_MICROS;
+    Site open = whole ? site : null;
+    return new Partial(plan.block(), plan.placed().with(position), next, open, micros, sharing, open == null ? 0 : cells + (joins ? plan.cells() : 0), plan, new Choices.Move(position, method, step, flow.rows(), effect.fanOut, fanOut), effect.nested);
+  }
+
+  /** The cost of sending keys: to one shard of each store if they have the subject, else to all. */
+  private double dispatch(Item item, Pattern pattern, Slots keys, double keyCount) {
+    boolean routed = !(pattern.subject() instanceof Operand.Variable) || keys.has(pattern.subject());
+    double requests = 0;
+    double copies = 0;
+    for (long rest = sources.of(item.id()); rest != 0; rest &= rest - 1) {
+      int shards = sources.layout().shardsOf(Long.numberOfTrailingZeros(rest)).size();
+      requests += routed ? Math.min(shards, keyCount) : shards * Math.min(1, keyCount);
+      copies += routed ? 1 : shards;
+    }
+    return Math.min(1, requests) * Work.ROUND_MICROS + requests * Work.REQUEST_MICROS + keyCount * (copies * keys.size() * Work.KEY_MICROS + Math.max(0, copies - 1) * Work.PROBE_MICROS);
+  }
+
+  private long signature(Item item, Flow flow) {
+    return switch (item.operation()) {
+      case Pattern pattern -> cardinalities.signature(item, pattern, flow, flow.possible(), true);
+      case Operation.Test(var condition) -> Cardinalities.signature(condition, flow);
+      default -> {
+        long hash = item.operation().getClass().getSimpleName().hashCode() + (item.operation() instanceof Operation.Exists exists ? Objects.hashCode(exists.keep()) : 0);
+        if (item.operation() instanceof Operation.Walk walk) {
+          hash += (flow.possible().containsAll(Slots.of(walk.closure().subject())) ? 1 : 0) + (flow.possible().containsAll(Slots.of(walk.closure().object())) ? 2 : 0);
+        }
+        for (Block block : item.operation().blocks()) {
+          for (Item inner : block.items()) {
+            hash = Cardinalities.mix(hash, signature(inner, flow));
+          }
+        }
+        yield hash;
+      }
+    };
+  }
+
+  private Effect effect(Item item, Choices.Method method, Flow flow) {
+    double rows = Math.max(flow.rows(), Double.MIN_NORMAL);
+    return switch (item.operation()) {
+      case Pattern pattern -> new Effect(cardinalities.fanOut(item, pattern, flow, flow.possible()), 0, true, List.of());
+      case Operation.Walk walk -> walk(walk, method, flow);
+      case Operation.Test(var condition) -> new Effect(Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
+      case Operation.Assign _ -> new Effect(1, rows * EXPRESSION_MICROS, false, List.of());
+      case Operation.Extension(Block right) -> {
+        Partial inner = planner.apply(right, flow);
+        yield new Effect(Math.max(1, fanOut(inner)), cost(inner, rows), false, List.of(inner));
+      }
+      case Operation.Exists(Block pattern, _, var keep) -> {
+        Partial inner = planner.apply(pattern, flow);
+        double found = Math.clamp(fanOut(inner), 0.05, 0.8);
+        yield new Effect(keep == null ? 1 : keep ? found : 1 - found, cost(inner, rows), keep != null, List.of(inner));
+      }
+      case Operation.Minus minus -> {
+        Partial inner = alone(minus.right(), flow);
+        yield new Effect(0.8, inner.micros() + rows * inner.flow().rows() * Work.ROW_MICROS, true, List.of(inner));
+      }
+      case Operation.Union(var branches) -> {
+        List<Partial> inner = branches.stream().map(branch -> planner.apply(branch, flow)).toList();
+        yield new Effect(inner.stream().mapToDouble(CostModel::fanOut).sum(), inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(), false, inner);
+      }
+      case Operation.PerGraph each -> {
+        Partial inner = planner.apply(each.body(), flow);
+        yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
+      }
+      case Operation.Subquery subquery -> {
+        Partial inner = alone(subquery.body(), flow);
+        yield new Effect(joined(item, flow, modified(subquery, inner.flow())), inner.micros(), true, List.of(inner));
+      }
+      case Operation.Values(var values) -> new Effect(joined(item, flow, values.rows().size()), 0, false, List.of());
+      case Operation.Service _, Operation.GraphNames _ -> new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
+    };
+  }
+
+  private Effect walk(Operation.Walk walk, Choices.Method method, Flow flow) {
+    Algebra.Closure path = Walks.oriented(walk, method);
+    List<Partial> nested = new ArrayList<>();
+    double starts = flow.distinct(Slots.of(path.subject()));
+    double perRow = 1;
+    if (method == Choices.Method.FETCH) {
+      nested.add(alone(walk.starts(), flow));
+      starts = nested.getFirst().flow().rows();
+      perRow = starts;
+    } else if (walk.checks(path.subject())) {
+      nested.add(planner.apply(walk.membership(), from(walk.closure().from(), starts, flow)));
+    }
+    double micros = nested.isEmpty() ? 0 : nested.getFirst().micros();
+    Partial step = planner.apply(walk.step(), from(path.from(), starts, flow));
+    nested.add(step);
+    double branching = fanOut(step);
+    double domain = step.flow().origin(path.to()).domain();
+    double reach = path.transitive() ? Math.min(Math.max(domain, WALK_LEVELS), branching * (1 + branching * (1 + branching * (1 + Math.min(branching, 1))))) : branching;
+    micros += cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1) + starts * reach * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
+    boolean closed = flow.possible().containsAll(Slots.of(path.object()));
+    return new Effect(Math.max(1e-3, perRow * (closed ? 0.2 : reach + (path.reflexive() ? 1 : 0))), micros, true, nested);
+  }
+
+  private Partial alone(Block block, Flow flow) {
+    return planner.apply(block, Flow.unit(flow.origins().length));
+  }
+
+  private static Flow from(int slot, double rows, Flow flow) {
+    return Flow.unit(flow.origins().length).after(Variables.bound(Slots.NONE.with(slot)), rows);
+  }
+
+  /** The fan-out of joining a table, on the guess that shared variables are its key. */
+  private static double joined(Item item, Flow flow, double tableRows) {
+    Slots shared = item.variables().possible().and(flow.possible());
+    return shared.isEmpty() ? tableRows : Math.min(1, tableRows / Math.max(1, flow.distinct(shared)));
+  }
+
+  private static double modified(Operation.Subquery subquery, Flow body) {
+    double rows = body.rows();
+    for (Algebra modifier : subquery.modifiers().reversed()) {
+      rows = switch (modifier) {
+        case Algebra.Window window -> Math.min(rows, (double) window.limit());
+        case Algebra.Group group -> group.keys().isEmpty() ? 1 : body.distinct(Slots.of(group.keys()));
+        case Algebra.Distinct(Algebra.Project(_, var slots)) -> Math.min(rows, body.distinct(Slots.of(slots)));
+        default -> rows;
+      };
+    }
+    return rows;
+  }
+
+  private static Flow withOrigins(Item item, Effect effect, Flow before, Flow after, Step step) {
+    Flow flow = after;
+    for (int slot : item.variables().possible().minus(before.possible()).toArray()) {
+      Flow.Origin inner = effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().origins()[slot];
+      flow = flow.withOrigin(slot, new Flow.Origin(after.rows(), inner == null ? 1 : inner.domain(), inner == null ? step.signature() : inner.signature()));
+    }
+    return flow;
+  }
+
+  private static double entryRows(Partial plan) {
+    Partial first = plan;
+    while (first.previous() != null) {
+      first = first.previous();
+    }
+    return Math.max(first.flow().rows(), Double.MIN_NORMAL);
+  }
+
+  private static double fanOut(Partial plan) {
+    return plan.flow().rows() / entryRows(plan);
+  }
+
+  /** A nested block is planned for roughly the rows that it gets, so its cost is scaled to them. */
+  private static double cost(Partial plan, double rows) {
+    return plan.micros() * Math.clamp(rows / entryRows(plan), 0.5, 2);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.hindsight.query.plan;
+
+import org.jspecify.annotations.Nullable;
+/**
+ * What the planner believes about the rows at one point of a plan.
+ *
+ * @param origins for each slot, how it came to be bound; null if it is not
+ */
+record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origins) {
+  private static final double MAX_ROWS = 1e15;
+
+  /**
+   * The values of one variable.
+   *
+   * @param distinct how many there are in the flow
+   * @param domain from how many they were drawn
+   * @param signature what bound them
+   */
+  record Origin(double distinct, double domain, long signature) {}
+
+  static Flow unit(int slots) {
+    return new Flow(1, Slots.NONE, Slots.NONE, new Origin[slots]);
+  }
+
+  Origin origin(int slot) {
+    Origin origin = origins[slot];
+    return origin == null ? new Origin(rows, 1, 0) : origin;
+  }
+
+  /** How many different values the variables have together. */
+  double distinct(Slots slots) {
+    double product = 1;
+    for (int slot : slots.toArray()) {
+      product *= Math.max(1, origin(slot).distinct);
+    }
+    return Math.min(rows, product);
+  }
+
+  Flow after(Variables variables, double fanOut) {
+    return new Flow(Math.min(MAX_ROWS, rows * fanOut), certain.plus(variables.certain()), possible.plus(variables.possible()), origins);
+  }
+
+  Flow withOrigin(int slot, Origin origin) {
+    @Nullable Origin[] copy = origins.clone();
+    copy[slot] = origin;
+    return new Flow(rows, certain, possible, copy);
+  }
+
+  Flow without(Slots slots) {
+    return slots.isEmpty() ? this : new Flow(rows, certain.minus(slots), possible.minus(slots), origins);
+  }
+}

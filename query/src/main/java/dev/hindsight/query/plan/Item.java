@@ -1,0 +1,16 @@
+package dev.hindsight.query.plan;
+
+/**
+ * One operation of a block, and what must come before it.
+ *
+ * @param id its number in the whole shape
+ * @param needs variables that must be certainly bound first
+ * @param after positions in its block of items that must run first
+ * @param repeatable whether it gives the same rows whenever and wherever it runs
+ */
+record Item(int id, Operation operation, Variables variables, Slots needs, Slots after, boolean repeatable) {
+  /** Filters and assignments run as soon as they can, so a planner has nothing to choose. */
+  boolean isEager() {
+    return operation instanceof Operation.Test || operation instanceof Operation.Assign;
+  }
+}

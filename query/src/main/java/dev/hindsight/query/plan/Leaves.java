@@ -1,0 +1,34 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.engine.fragment.Fragment;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.engine.Operator;
+/** The operators that only a gateway has. */
+public interface Leaves {
+  /**
+   * A fragment and where it goes.
+   *
+   * @param route its first pattern, which decides where each key goes; null if it has one shard
+   * @param keySlot a slot free for the operator's own use
+   * @param firstItem the item that replicas count first in it, or {@code UNCOUNTED}
+   * @param pageRows how many rows to ask for at first
+   * @param forgets whether the run may forget all terms between two pages
+   */
+  record Dispatch(Fragment fragment, long stores, @Nullable Pattern route, int keySlot, int firstItem, long pageRows, boolean forgets) {}
+
+  Operator remote(Dispatch dispatch);
+
+  /**
+   * Quads as an update in progress sees them.
+   *
+   * @param stored the stored quads, with variables in all four places
+   * @param named false to read the default graph, where a triple counts once
+   */
+  Operator overlay(Dispatch stored, boolean named, int originSlot);
+
+  /** Binds a slot to each name that may be a graph of the dataset. */
+  Operator graphNames(int slot);
+
+  Operator service(Algebra.Service service);
+}

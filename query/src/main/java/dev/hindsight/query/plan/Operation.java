@@ -1,0 +1,63 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+/** What one item of a {@link Block} does. */
+sealed interface Operation permits Pattern, Operation.Walk, Operation.Test, Operation.Assign, Operation.Extension, Operation.Exists, Operation.Minus, Operation.Union, Operation.Values, Operation.Subquery, Operation.Service, Operation.GraphNames, Operation.PerGraph {
+  /**
+   * A path's closure.
+   *
+   * @param starts binds the closure's {@code from} to each term that a walk can start from
+   * @param membership for a walk of no steps between variables: matches if {@code from} is in the graph
+   * @param nodes variables that need no such check
+   */
+  record Walk(Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes) implements Operation {
+    boolean checks(Operand start) {
+      return closure.reflexive() && closure.subject() instanceof Operand.Variable && closure.object() instanceof Operand.Variable && !nodes.has(start);
+    }
+  }
+
+  record Test(Expression condition) implements Operation {}
+
+  record Assign(int slot, Expression value) implements Operation {}
+
+  /** OPTIONAL, with its conditions inside the block. */
+  record Extension(Block right) implements Operation {}
+
+  /** Binds a mark, and unless {@code keep} is null, keeps only the rows where it has that value. */
+  record Exists(Block pattern, int mark, @Nullable Boolean keep) implements Operation {}
+
+  record Minus(Block right, Slots shared) implements Operation {}
+
+  /** With one branch, a group that must not see some of the bindings around it. */
+  record Union(List<Block> branches) implements Operation {}
+
+  record Values(Algebra.Values values) implements Operation {}
+
+  /** Runs on its own. Its modifiers are listed from the outermost in; their inputs mean nothing. */
+  record Subquery(Block body, List<Algebra> modifiers) implements Operation {}
+
+  record Service(Algebra.Service service) implements Operation {}
+
+  /** Binds a slot to each name that may be a graph of the dataset. */
+  record GraphNames(int slot) implements Operation {}
+
+  /** Runs a body once for each graph in a slot. The body reads the graph from a parameter. */
+  record PerGraph(int slot, int parameter, Block body) implements Operation {}
+
+  default List<Block> blocks() {
+    return switch (this) {
+      case Walk walk -> List.of(walk.step, walk.starts, walk.membership);
+      case Extension(Block right) -> List.of(right);
+      case Exists exists -> List.of(exists.pattern);
+      case Minus minus -> List.of(minus.right);
+      case Union(List<Block> branches) -> branches;
+      case Subquery subquery -> List.of(subquery.body);
+      case PerGraph each -> List.of(each.body);
+      case Pattern _, Test _, Assign _, Values _, Service _, GraphNames _ -> List.of();
+    };
+  }
+}

@@ -1,0 +1,100 @@
+package dev.hindsight.query.plan;
+
+import java.util.stream.Collectors;
+import dev.hindsight.algebra.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Term;
+/** A shape as blocks of items: what planners order. Immutable, so make one for each shape and keep it. */
+public final class Outline {
+  private final Shape shape;
+  private final Block root;
+  private final List<Item> items;
+  private final int blocks;
+  private final int slots;
+  private final List<ShapeClass.Place> classPlaces;
+
+  Outline(Shape shape, Block root, List<Item> items, int blocks, int slots) {
+    this.shape = shape;
+    this.root = root;
+    this.items = items;
+    this.blocks = blocks;
+    this.slots = slots;
+    classPlaces = ShapeClass.places(items);
+  }
+
+  public static Outline of(Shape shape) {
+    return Normalizer.outline(shape);
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  /** How many items there are in all blocks. */
+  public int items() {
+    return items.size();
+  }
+
+  /** The item's triple pattern, if it is one. */
+  public @Nullable Pattern pattern(int item) {
+    return items.get(item).operation() instanceof Pattern pattern ? pattern : null;
+  }
+
+  /** The item in words, with no query's constants. */
+  public String describe(int item) {
+    return switch (items.get(item).operation()) {
+      case Pattern(var subject, var predicate, var object, var graph) -> (graph == null ? "" : "GRAPH " + text(graph) + " ") + text(subject) + " " + text(predicate) + " " + text(object);
+      case Operation.Walk walk -> "PATH " + text(walk.closure().subject()) + " to " + text(walk.closure().object());
+      case Operation.Test(var condition) -> "FILTER " + text(condition);
+      case Operation.Assign(int slot, var value) -> "BIND " + text(value) + " AS ?v" + slot;
+      case Operation.Extension _ -> "OPTIONAL";
+      case Operation.Exists exists -> Boolean.FALSE.equals(exists.keep()) ? "NOT EXISTS" : "EXISTS";
+      case Operation.Minus _ -> "MINUS";
+      case Operation.Union(var branches) -> branches.size() == 1 ? "GROUP" : "UNION";
+      case Operation.Values _ -> "VALUES";
+      case Operation.Subquery _ -> "SELECT";
+      case Operation.Service _ -> "SERVICE";
+      case Operation.GraphNames(int slot) -> "GRAPH NAMES ?v" + slot;
+      case Operation.PerGraph each -> "GRAPH ?v" + each.slot();
+    };
+  }
+
+  /** The numbers of the blocks inside an item, as {@link Choices#blocks} lists them. */
+  public List<Integer> blocksOf(int item) {
+    return items.get(item).operation().blocks().stream().map(Block::id).toList();
+  }
+
+  /** The number of the outermost block. */
+  public int rootBlock() {
+    return root.id();
+  }
+
+  Block root() {
+    return root;
+  }
+
+  int blocks() {
+    return blocks;
+  }
+
+  int slots() {
+    return slots;
+  }
+
+  List<ShapeClass.Place> classPlaces() {
+    return classPlaces;
+  }
+
+  private static String text(Expression expression) {
+    return switch (expression) {
+      case Operand.Variable(int slot) -> "?v" + slot;
+      case Operand.Parameter(int index) -> "$" + (index + 1);
+      case Operand.Constant(Term term) -> term.toString();
+      case Expression.Call(var function, var arguments) -> arguments.stream().map(Outline::text).collect(Collectors.joining(", ", function + "(", ")"));
+      case Expression.Exists _ -> "EXISTS";
+    };
+  }
+}

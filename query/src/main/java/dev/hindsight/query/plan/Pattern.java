@@ -1,0 +1,20 @@
+package dev.hindsight.query.plan;
+
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+/**
+ * A triple pattern.
+ *
+ * @param graph null for the default graph
+ */
+public record Pattern(Operand subject, Operand predicate, Operand object, @Nullable Operand graph) implements Operation {
+  Slots variables() {
+    return Slots.of(subject, predicate, object, graph);
+  }
+
+  /** The predicate, unless it varies. */
+  public @Nullable Term fixedPredicate() {
+    return predicate instanceof Operand.Constant(Term term) ? term : null;
+  }
+}

@@ -1,0 +1,170 @@
+package dev.hindsight.query.plan;
+
+import java.util.ArrayList;
+import dev.hindsight.catalog.Catalog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.hindsight.algebra.Operand;
+import java.util.random.RandomGenerator;
+/**
+ * Orders the items of each block, by dynamic programming over the sets of items placed. Only the
+ * most promising sets of each size are kept, so a block of a few items is searched in full and one
+ * of forty still takes milliseconds.
+ */
+public final class Planner {
+  /** About how many moves are costed in one block. */
+  private static final int MOVES_PER_BLOCK = 1500;
+
+  /** When unfinished plans are compared, each row in flight is charged for a further probe. */
+  private static final double PENDING_ROW_MICROS = Work.KEY_MICROS + Work.PROBE_MICROS;
+
+  private record Option(int position, Choices.Method method) {}
+
+  private record Situation(int block, Slots certain, Slots possible, int magnitude) {}
+
+  /** Narrows the legal next moves to those worth costing. */
+  private interface Policy {
+    List<Option> consider(Partial plan, List<Option> legal);
+  }
+
+  private final Map<Situation, Partial> planned = new HashMap<>();
+  private final CostModel model;
+  private final Policy policy;
+
+  private Planner(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+    Sources sources = new Sources(outline, catalog, -1L, true);
+    model = new CostModel(sources, new Cardinalities(outline, catalog, shapeClass, sources), estimates, this::plan);
+    this.policy = policy;
+  }
+
+  /** The cheapest plan found. With {@link Estimates#CATALOG}, the baseline. */
+  public static Choices choose(Outline outline, Catalog catalog, long shapeClass, Estimates estimates) {
+    return search(outline, catalog, shapeClass, estimates, Planner::sensible);
+  }
+
+  /** The same orders and methods, with new predictions. */
+  public static Choices cost(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
+    return search(outline, catalog, shapeClass, estimates, (plan, _) -> {
+      Choices.Move move = fixed.blocks().get(plan.block().id()).get(plan.placed().size());
+      return List.of(new Option(move.position(), move.method()));
+    });
+  }
+
+  /** Any legal plan, for showing that plans never change answers. */
+  public static Choices random(Outline outline, Catalog catalog, RandomGenerator random) {
+    return search(outline, catalog, 0, (_, _) -> Math.exp(random.nextGaussian()), (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
+  }
+
+  private static Choices search(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+    Partial best = new Planner(outline, catalog, shapeClass, estimates, policy).plan(outline.root(), Flow.unit(outline.slots()));
+    List<List<Choices.Move>> blocks = new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
+    best.collect(blocks);
+    return new Choices(List.copyOf(blocks), best.micros());
+  }
+
+  /** The ways in which an item can run, given what is bound. */
+  static List<Choices.Method> methods(Item item, Slots certain, Slots possible) {
+    return switch (item.operation()) {
+      case Operation.Walk walk -> Walks.methods(walk, certain);
+      case Pattern pattern when possible.has(pattern.subject()) && possible.has(pattern.object()) -> List.of(Choices.Method.values());
+      case Pattern pattern when possible.has(pattern.subject()) || possible.has(pattern.object()) -> List.of(Choices.Method.BIND, Choices.Method.FETCH);
+      default -> List.of(Choices.Method.BIND);
+    };
+  }
+
+  /** Whether the item sees all bindings of its input, so that later items can run beside it. */
+  static boolean sendsAll(Item item, Choices.Method method) {
+    return switch (item.operation()) {
+      case Pattern _ -> method == Choices.Method.BIND;
+      case Operation.Subquery _ -> false;
+      default -> true;
+    };
+  }
+
+  /** The variables whose values go with an item to the stores. */
+  static Slots keys(Item item, Choices.Method method, Slots possible) {
+    Slots bound = item.variables().mentioned().and(possible);
+    return switch (item.operation()) {
+      case Pattern pattern -> switch (method) {
+        case BIND -> bound;
+        case BIND_SUBJECT -> bound.minus(Slots.of(pattern.object()));
+        case BIND_OBJECT -> bound.minus(Slots.of(pattern.subject()));
+        case FETCH -> bound.minus(Slots.of(pattern.subject(), pattern.object()));
+      };
+      case Operation.Subquery _, Operation.Values _, Operation.Minus _ -> Slots.NONE;
+      default -> bound;
+    };
+  }
+
+  private Partial plan(Block block, Flow outer) {
+    Flow entry = outer.without(block.hidden());
+    Slots mentioned = Slots.NONE;
+    for (Item item : block.items()) {
+      mentioned = mentioned.plus(item.variables().mentioned());
+    }
+    var situation = new Situation(block.id(), entry.certain().and(mentioned), entry.possible().and(mentioned), Math.getExponent(entry.rows()) / 2);
+    Partial best = planned.get(situation);
+    if (best == null) {
+      best = search(block, entry, situation.possible.fingerprint());
+      planned.put(situation, best);
+    }
+    return best;
+  }
+
+  private Partial search(Block block, Flow entry, long entryKey) {
+    int size = block.items().size();
+    int width = Math.max(1, MOVES_PER_BLOCK / Math.max(1, size * size));
+    List<Partial> level = List.of(Partial.start(block, entry));
+    for (int placed = 0; placed < size; placed++) {
+      Map<Slots, Partial> bySet = new LinkedHashMap<>();
+      for (Partial plan : level) {
+        for (Option option : policy.consider(plan, legal(plan))) {
+          Partial longer = model.append(plan, option.position, option.method, entryKey);
+          bySet.merge(longer.placed(), longer, (old, other) -> promise(other) < promise(old) ? other : old);
+        }
+      }
+      level = new ArrayList<>(bySet.values());
+      level.sort(Comparator.comparingDouble(Planner::promise));
+      level = level.subList(0, Math.min(width, level.size()));
+    }
+    return level.getFirst();
+  }
+
+  private static double promise(Partial plan) {
+    return plan.micros() + (plan.placed().size() == plan.block().items().size() ? 0 : plan.flow().rows() * PENDING_ROW_MICROS);
+  }
+
+  private static List<Option> legal(Partial plan) {
+    List<Option> options = new ArrayList<>();
+    Flow flow = plan.flow();
+    for (int position = 0; position < plan.block().items().size(); position++) {
+      Item item = plan.block().items().get(position);
+      if (!plan.placed().has(position) && plan.placed().containsAll(item.after()) && flow.certain().containsAll(item.needs())) {
+        for (Choices.Method method : methods(item, flow.certain(), flow.possible())) {
+          options.add(new Option(position, method));
+        }
+      }
+    }
+    return options;
+  }
+
+  /** A filter that can run does. A scan that joins nothing bound waits while anything else can run. */
+  private static List<Option> sensible(Partial plan, List<Option> legal) {
+    List<Option> anchored = new ArrayList<>(legal.size());
+    for (Option option : legal) {
+      Item item = plan.block().items().get(option.position);
+      if (item.isEager()) {
+        return List.of(option);
+      }
+      boolean scans = item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _) && !item.variables().mentioned().meets(plan.flow().possible());
+      if (!scans || plan.placed().isEmpty()) {
+        anchored.add(option);
+      }
+    }
+    return anchored.isEmpty() ? legal : anchored;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.functions.Evaluator;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.algebra.Operand;
+/**
+ * Consecutive items that travel as one fragment. More than a pattern and its filters go together
+ * only where one shard provably holds every match: the store is their only source, and it either has
+ * one shard or they all share the subject.
+ *
+ * @param subject that of the first pattern; null if the fragment starts with something else
+ * @param variables those that the fragment has, as keys or from its items
+ */
+record Site(long stores, @Nullable Operand subject, Slots variables) {
+  /** The site that an item starts, or null if it runs at the gateway. */
+  static @Nullable Site start(Item item, Slots certain, Sources sources) {
+    long stores = sources.of(item.id());
+    return switch (item.operation()) {
+      case Pattern pattern -> new Site(stores, pattern.subject(), pattern.variables());
+      case Operation.Walk _, Operation.Union _, Operation.Subquery _ when isOneShard(stores, sources) && canTravel(item, certain) -> new Site(stores, null, item.variables().mentioned());
+      default -> null;
+    };
+  }
+
+  /** This site with one more item, or null if the item must run elsewhere. */
+  @Nullable Site extend(Item item, Slots certain, Slots possible, Sources sources) {
+    Slots mentioned = item.variables().mentioned();
+    if (!variables.containsAll(mentioned.and(possible)) || !variables.meets(mentioned) || !canTravel(item, certain) || item.operation() instanceof Operation.Values || item.operation() instanceof Operation.Subquery) {
+      return null;
+    }
+    boolean local = item.isEager() || (Long.bitCount(stores) == 1 && (sources.of(item.id()) & ~stores) == 0 && (isOneShard(stores, sources) || sharesSubject(item)));
+    return local ? new Site(stores, subject, variables.plus(item.variables().possible())) : null;
+  }
+
+  private boolean sharesSubject(Item item) {
+    return switch (item.operation()) {
+      case Pattern pattern -> pattern.subject().equals(subject);
+      case Operation.Walk _, Operation.Subquery _, Operation.Minus _ -> false;
+      default -> item.operation().blocks().stream().allMatch(block -> !block.hidden().has(subject) && block.items().stream().allMatch(this::sharesSubject));
+    };
+  }
+
+  private static boolean isOneShard(long stores, Sources sources) {
+    return Long.bitCount(stores) == 1 && sources.layout().shardsOf(Long.numberOfTrailingZeros(stores)).size() == 1;
+  }
+
+  private static boolean canTravel(Item item, Slots certain) {
+    return item.repeatable() && switch (item.operation()) {
+      case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
+      case Operation.Test(var condition) -> Evaluator.isLight(condition);
+      case Operation.Assign(_, var value) -> Evaluator.isLight(value);
+      // From no bound end, a walk of no steps starts at every term of every store.
+      case Operation.Walk walk when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) -> false;
+      case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
+      case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE) && subquery.modifiers().stream().allMatch(modifier -> Modifiers.expressions(modifier).stream().allMatch(each -> Evaluator.isLight(each) && Evaluator.isDeterministic(each)));
+      case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
+      default -> item.operation().blocks().stream().allMatch(block -> canTravel(block, certain.minus(block.hidden())));
+    };
+  }
+
+  private static boolean canTravel(Block block, Slots certain) {
+    return block.items().stream().allMatch(item -> canTravel(item, certain));
+  }
+}

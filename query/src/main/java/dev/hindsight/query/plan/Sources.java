@@ -1,0 +1,122 @@
+package dev.hindsight.query.plan;
+
+import java.util.ArrayList;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import java.util.List;
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+/**
+ * Which stores each item needs. A store is left out only on proof from the catalog's summary: it
+ * lacks the predicate, or its terms in some place are in no namespace that a joined pattern has.
+ */
+public final class Sources {
+  private final Catalog catalog;
+  private final long allowed;
+  private final boolean acrossPatterns;
+  private final long[] masks;
+
+  /** That a variable's term must be in some namespaces for a row to survive. */
+  private record Bound(int slot, Namespaces namespaces) {}
+
+  /**
+   * Finds the sources of a shape.
+   *
+   * @param acrossPatterns whether one pattern's summary may rule out another's sources
+   */
+  public Sources(Outline outline, Catalog catalog, long allowed, boolean acrossPatterns) {
+    this.catalog = catalog;
+    this.allowed = allowed & catalog.layout().allStores();
+    this.acrossPatterns = acrossPatterns;
+    masks = new long[outline.items()];
+    resolve(outline.root(), List.of());
+  }
+
+  /** The mask of the stores that an item, or anything in it, may read. */
+  public long of(int item) {
+    return masks[item];
+  }
+
+  Layout layout() {
+    return catalog.layout();
+  }
+
+  private long resolve(Block block, List<Bound> outer) {
+    List<Item> patterns = block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
+    for (Item item : patterns) {
+      Term predicate = ((Pattern) item.operation()).fixedPredicate();
+      masks[item.id()] = predicate == null ? allowed : allowed & catalog.summary().stores(predicate);
+    }
+    List<Bound> bounds = outer;
+    for (boolean changed = acrossPatterns; changed; ) {
+      bounds = new ArrayList<>(outer);
+      for (Item item : patterns) {
+        addBounds(item, bounds);
+      }
+      changed = false;
+      for (Item item : patterns) {
+        changed |= narrow(item, bounds);
+      }
+    }
+    long all = 0;
+    for (Item item : block.items()) {
+      // A bound passes into an OPTIONAL or a negation only for variables that are bound before it.
+      List<Bound> inner = switch (item.operation()) {
+        case Operation.Union _ -> bounds;
+        case Operation.Extension _, Operation.Exists _ -> bounds.stream().filter(bound -> item.needs().has(bound.slot)).toList();
+        default -> List.of();
+      };
+      for (Block nested : item.operation().blocks()) {
+        long stores = resolve(nested, inner);
+        // A walk between bound ends runs only its step; the builder looks at the rest when it must.
+        if (!(item.operation() instanceof Operation.Walk walk) || nested == walk.step() || walk.checks(walk.closure().subject()) || walk.checks(walk.closure().object())) {
+          masks[item.id()] |= stores;
+        }
+      }
+      all |= masks[item.id()];
+    }
+    return all;
+  }
+
+  private void addBounds(Item item, List<Bound> bounds) {
+    if (item.operation() instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+      Namespaces subjects = Namespaces.NONE;
+      Namespaces objects = Namespaces.NONE;
+      for (long rest = masks[item.id()]; rest != 0; rest &= rest - 1) {
+        subjects = subjects.union(catalog.summary().subjects(Long.numberOfTrailingZeros(rest), predicate));
+        objects = objects.union(catalog.summary().objects(Long.numberOfTrailingZeros(rest), predicate));
+      }
+      if (subject instanceof Operand.Variable(int slot)) {
+        bounds.add(new Bound(slot, subjects));
+      }
+      if (object instanceof Operand.Variable(int slot)) {
+        bounds.add(new Bound(slot, objects));
+      }
+    }
+  }
+
+  private boolean narrow(Item item, List<Bound> bounds) {
+    long before = masks[item.id()];
+    if (item.operation() instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+      for (long rest = before; rest != 0; rest &= rest - 1) {
+        int store = Long.numberOfTrailingZeros(rest);
+        if (!fits(subject, catalog.summary().subjects(store, predicate), bounds) || !fits(object, catalog.summary().objects(store, predicate), bounds)) {
+          masks[item.id()] &= ~(1L << store);
+        }
+      }
+    }
+    return masks[item.id()] != before;
+  }
+
+  private static boolean fits(Operand place, Namespaces held, List<Bound> bounds) {
+    if (place instanceof Operand.Variable(int slot)) {
+      for (Bound bound : bounds) {
+        if (bound.slot == slot && !held.intersects(bound.namespaces)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}
