@@ -116,6 +116,13 @@ public final class Encoder {
     return Arrays.copyOf(array, size);
   }
 
+  /** These bytes and then another encoder's. */
+  public byte[] followedBy(Encoder rest) {
+    byte[] both = Arrays.copyOf(array, size + rest.size);
+    System.arraycopy(rest.array, 0, both, size, rest.size);
+    return both;
+  }
+
   private void ensure(int more) {
     if (more > array.length - size) {
       array = Arrays.copyOf(array, grownLength(array.length, (long) size + more));

@@ -1,5 +1,6 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.algebra.AlgebraCodec;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;

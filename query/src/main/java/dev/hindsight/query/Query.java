@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.engine.Deadline;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,11 @@
-/** Source selection, planning and joins across stores. */
+/**
+ * Runs a plan across stores, on one snapshot.
+ *
+ * <p>A query runs as one fiber on one event loop. It sends fragments to replicas and joins their
+ * rows. Whatever plan runs, and whichever replica answers, the result is the same: a store is left
+ * out only on proof, a triple held twice counts once, and a store that cannot be reached fails the
+ * query.
+ */
 @NullMarked
 package dev.hindsight.query;
 

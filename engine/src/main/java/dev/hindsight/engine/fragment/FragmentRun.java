@@ -171,9 +171,6 @@ final class FragmentRun extends ShardRun {
         rowsOut()[item] = 0;
       }
     }
-    out.number(0);
-    byte[] page = Arrays.copyOf(out.array(), out.size() + body.size());
-    System.arraycopy(body.array(), 0, page, out.size(), body.size());
-    return page;
+    return out.number(0).followedBy(body);
   }
 }

@@ -2,7 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
-import dev.hindsight.storage.Degrees;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.algebra.Expression;
 import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;

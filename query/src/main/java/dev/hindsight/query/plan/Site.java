@@ -47,12 +47,10 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
   private static boolean canTravel(Item item, Slots certain) {
     return item.repeatable() && switch (item.operation()) {
       case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
-      case Operation.Test(var condition) -> Evaluator.isLight(condition);
-      case Operation.Assign(_, var value) -> Evaluator.isLight(value);
       // From no bound end, a walk of no steps starts at every term of every store.
       case Operation.Walk walk when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) -> false;
       case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
-      case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE) && subquery.modifiers().stream().allMatch(modifier -> Modifiers.expressions(modifier).stream().allMatch(each -> Evaluator.isLight(each) && Evaluator.isDeterministic(each)));
+      case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE) && subquery.modifiers().stream().allMatch(modifier -> Modifiers.expressions(modifier).stream().allMatch(Evaluator::isDeterministic));
       case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
       default -> item.operation().blocks().stream().allMatch(block -> canTravel(block, certain.minus(block.hidden())));
     };

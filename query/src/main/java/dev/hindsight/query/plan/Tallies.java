@@ -6,7 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import java.util.concurrent.ConcurrentHashMap;
 import dev.hindsight.catalog.Counts;
-import dev.hindsight.storage.Degrees;
+import dev.hindsight.catalog.Degrees;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Summary;

@@ -1,0 +1,204 @@
+package dev.hindsight.query;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Layout;
+import java.util.List;
+import java.util.Map;
+import dev.hindsight.wire.Network;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.wire.Service;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Term;
+import java.util.concurrent.ThreadLocalRandom;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+/**
+ * Filters of the subjects or objects that a shard has for a predicate, fetched where requests have
+ * kept coming back empty. History decides which to hold; what they prove does not rest on it.
+ *
+ * <p>A filter is built at a version, and from that version on takes the keys of every commit before
+ * any query can see the commit. So it is a superset at every later snapshot. A commit that does not
+ * list its keys drops the filter.
+ */
+public final class KeyFilters {
+  /** Empty requests that pay for a small filter, and the keys that each further one pays for. */
+  private static final int WASTE_THRESHOLD = 16;
+
+  private static final int KEYS_PER_WASTED_REQUEST = 500;
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 5;
+  private static final int MAX_PREDICATES = 4096;
+  private static final long FETCH_MILLIS = 30_000;
+
+  /** The filters of one place of one predicate, as a snapshot may use them. */
+  interface Probe {
+    Probe NONE = (_, _) -> true;
+
+    boolean mayHold(int shard, long termHash);
+  }
+
+  private static final class Held {
+    final KeyFilter filter;
+    final long capacity;
+    long added;
+
+    /** The first version for which it is a superset. It stays at the maximum until it has arrived. */
+    volatile long since = Long.MAX_VALUE;
+
+    Held(long capacity) {
+      this.capacity = capacity;
+      filter = new KeyFilter(KeyFilter.wordsFor(capacity));
+    }
+  }
+
+  /** By shard. */
+  private record Place(AtomicReferenceArray<@Nullable Held> filters, AtomicIntegerArray waste) {
+    Place(int shards) {
+      this(new AtomicReferenceArray<>(shards), new AtomicIntegerArray(shards));
+    }
+  }
+
+  private record Places(Place subjects, Place objects) {
+    Place of(boolean ofSubjects) {
+      return ofSubjects ? subjects : objects;
+    }
+  }
+
+  private final Network network;
+  private final Map<Term, Places> byPredicate = new ConcurrentHashMap<>();
+  private volatile @Nullable Catalog heard;
+  private long bytes;
+
+  KeyFilters(Network network) {
+    this.network = network;
+  }
+
+  /** Must be told of every change, in order, before a query can see it. */
+  public synchronized void changed(Change change, Catalog after) {
+    Catalog before = heard;
+    if (before == null || before.layout().shards().size() != after.layout().shards().size()) {
+      jumped(after);
+      return;
+    }
+    heard = after;
+    if (change instanceof CommitRecord record) {
+      for (CommitRecord.Effect effect : record.effects()) {
+        Places places = effect.inserts() ? byPredicate.get(effect.predicate()) : null;
+        if (places != null) {
+          absorb(places, effect, after.layout());
+        }
+      }
+    }
+  }
+
+  /** Must be told when changes were missed. */
+  public synchronized void jumped(Catalog to) {
+    heard = to;
+    byPredicate.clear();
+    bytes = 0;
+  }
+
+  public synchronized long bytesHeld() {
+    return bytes;
+  }
+
+  Probe probe(Term predicate, boolean subjects, long version) {
+    Places places = byPredicate.get(predicate);
+    if (places == null) {
+      return Probe.NONE;
+    }
+    AtomicReferenceArray<@Nullable Held> filters = places.of(subjects).filters;
+    return (shard, termHash) -> {
+      Held held = shard < filters.length() ? filters.get(shard) : null;
+      return held == null || version < held.since || held.filter.mayHold(termHash);
+    };
+  }
+
+  void wasted(Term predicate, boolean subjects, Shard shard) {
+    Catalog catalog = heard;
+    if (catalog == null || byPredicate.size() > MAX_PREDICATES) {
+      return;
+    }
+    int shards = catalog.layout().shards().size();
+    Place place = byPredicate.computeIfAbsent(predicate, _ -> new Places(new Place(shards), new Place(shards))).of(subjects);
+    if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
+      return;
+    }
+    int waste = place.waste.incrementAndGet(shard.id());
+    if (waste % WASTE_THRESHOLD == 0) {
+      Counts counts = catalog.counts(shard.store(), predicate);
+      int siblings = catalog.layout().shardsOf(shard.store()).size();
+      long keys = subjects ? counts.subjects().distinct() / siblings : Math.min(counts.objects().distinct(), counts.triples() / siblings);
+      if (waste > keys / KEYS_PER_WASTED_REQUEST) {
+        place.waste.set(shard.id(), 0);
+        fetch(predicate, subjects, shard, keys + keys / 8 + 256);
+      }
+    }
+  }
+
+  private synchronized void fetch(Term predicate, boolean subjects, Shard shard, long capacity) {
+    Catalog catalog = requireNonNull(heard);
+    Places places = byPredicate.get(predicate);
+    int words = KeyFilter.wordsFor(capacity);
+    if (places == null || words > KeyFilter.MAX_WORDS || bytes + 8L * words > MAX_BYTES) {
+      return;
+    }
+    Place place = places.of(subjects);
+    if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
+      return;
+    }
+    Held held = new Held(capacity);
+    place.filters.set(shard.id(), held);
+    bytes += 8L * words;
+    String node = shard.voters().get(ThreadLocalRandom.current().nextInt(shard.voters().size()));
+    network.call(node, Service.KEY_FILTER, KeyFilterService.request(catalog, shard.id(), predicate, subjects, words), FETCH_MILLIS)
+        .thenAccept(held.filter::addAll)
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            held.since = catalog.version();
+          } else {
+            drop(place, shard.id(), held);
+          }
+        });
+  }
+
+  private void absorb(Places places, CommitRecord.Effect effect, Layout layout) {
+    List<CommitRecord.Key> keys = effect.keys();
+    if (keys == null) {
+      for (Shard shard : layout.shardsOf(effect.store())) {
+        for (Place place : List.of(places.subjects, places.objects)) {
+          drop(place, shard.id(), shard.id() < place.filters.length() ? place.filters.get(shard.id()) : null);
+        }
+      }
+      return;
+    }
+    for (CommitRecord.Key key : keys) {
+      if (key.insert()) {
+        int shard = layout.shardFor(effect.store(), key.subject()).id();
+        add(places.subjects, shard, key.subject());
+        add(places.objects, shard, key.object());
+      }
+    }
+  }
+
+  private void add(Place place, int shard, long hash) {
+    Held held = shard < place.filters.length() ? place.filters.get(shard) : null;
+    if (held != null && !held.filter.mayHold(hash)) {
+      held.filter.add(hash);
+      // A filter this full lets too much through, and is fetched again at a better size.
+      if (++held.added > held.capacity) {
+        drop(place, shard, held);
+      }
+    }
+  }
+
+  private synchronized void drop(Place place, int shard, @Nullable Held held) {
+    if (held != null && place.filters.compareAndSet(shard, held, null)) {
+      bytes = Math.max(0, bytes - 8L * held.filter.words());
+    }
+  }
+}

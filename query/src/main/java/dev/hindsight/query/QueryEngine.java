@@ -1,0 +1,75 @@
+package dev.hindsight.query;
+
+import java.util.concurrent.atomic.AtomicLong;
+import dev.hindsight.core.ErrorCode;
+import java.util.Map;
+import dev.hindsight.wire.Network;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.PlanBuilder;
+import java.util.function.ToDoubleFunction;
+/** Runs plans. One engine serves all threads of a gateway. */
+public final class QueryEngine {
+  /** Runs that a replica's loss cuts short start again, this often at most. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  /**
+   * Sizes. None of them changes a result.
+   *
+   * @param batchRows the rows that pass between operators at a time
+   * @param pageRows the rows that a replica sends at a time
+   * @param queryBytes the memory that one query may hold
+   * @param totalBytes the memory that all queries may hold together
+   */
+  public record Limits(int batchRows, int pageRows, long queryBytes, long totalBytes) {
+    public static final Limits DEFAULT = new Limits(8192, 32_768, Runtime.getRuntime().maxMemory() / 4, Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  private final Federation federation;
+
+  public QueryEngine(Network network, Endpoints endpoints) {
+    this(network, endpoints, Limits.DEFAULT);
+  }
+
+  public QueryEngine(Network network, Endpoints endpoints, Limits limits) {
+    federation = new Federation(network, endpoints, limits, new Replicas(network.self()), new KeyFilters(network), new AtomicLong());
+  }
+
+  /** The key filters that history has called for. They stay unused until they hear of commits. */
+  public KeyFilters keyFilters() {
+    return federation.filters();
+  }
+
+  /** Runs a plan, and gives up once it has done {@code budgetMicros} of {@link Work}. */
+  public RunStats run(Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
+    return run(query, plan, budgetMicros, _ -> 0, sink);
+  }
+
+  /**
+   * Runs a plan. Failures are thrown as {@link HindsightException}s.
+   *
+   * @param overrun asked when the work passes the budget. It returns a higher budget, or 0 to give
+   *     up. A run whose rows have begun to leave cannot give up, and goes on to its end.
+   */
+  public RunStats run(Query query, PreparedPlan plan, double budgetMicros, ToDoubleFunction<RunStats> overrun, ResultSink sink) {
+    Transaction transaction = query.transaction();
+    PlanBuilder.Mode mode = transaction == null ? PlanBuilder.Mode.FRAGMENTS : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
+    for (int attempt = 1; ; attempt++) {
+      PreparedPlan.Compiled compiled = plan.compiled(query.catalog(), query.stores(), mode);
+      try (QueryRun run = new QueryRun(federation, query, plan.outline().items(), new QueryRun.Budget(budgetMicros, overrun), sink, attempt > 1)) {
+        return run.execute(compiled, plan.outputs());
+      } catch (ShardCall.CutShort failure) {
+        if (attempt == MAX_ATTEMPTS || !sink.reset()) {
+          throw failure;
+        }
+        if (failure.code() == ErrorCode.MEMORY_LIMIT && mode == PlanBuilder.Mode.FRAGMENTS) {
+          mode = PlanBuilder.Mode.PATTERNS;
+        }
+      }
+    }
+  }
+
+  /** For each pattern, the stores that it goes to and the proof for each that it does not. */
+  public Map<String, Object> explainSources(Query query, Outline outline) {
+    return Map.of("patterns", SourceProofs.of(query, outline));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.hindsight.query;
+
+import java.util.ArrayList;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.core.HindsightException;
+import java.util.List;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.engine.Run;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.query.plan.Work;
+import java.util.function.ToDoubleFunction;
+/** One attempt at a query in a gateway: its terms, its open calls, and the work done for it. */
+final class QueryRun extends Run implements AutoCloseable {
+  /** How long a query holds its loop before others get a turn. */
+  private static final long SLICE_NANOS = 500_000;
+
+  /** Memory below this is not worth counting against the gateway's total. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** A result that streams forgets its terms each time that they take this much. */
+  private static final long FORGET_BYTES = 8 << 20;
+
+  record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
+
+  private static final class GaveUp extends RuntimeException {
+    GaveUp() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Federation federation;
+  private final Query query;
+  private final Budget budget;
+  private final ResultSink sink;
+  private final TermTable terms = new TermTable();
+  private final List<ShardCall> calls = new ArrayList<>();
+  private double limitMicros;
+  private long sliceStartNanos = System.nanoTime();
+  private long countedBytes;
+  private boolean sentSinceWait;
+  private boolean disturbed;
+  private long stores;
+  private long resultRows;
+  private long requests;
+  private long rounds;
+  private long keys;
+  private long probes;
+  private long entries;
+  private long cells;
+  private long remoteRows;
+
+  QueryRun(Federation federation, Query query, int items, Budget budget, ResultSink sink, boolean disturbed) {
+    super(query.parameters(), System.currentTimeMillis(), items, federation.limits().batchRows(), federation.limits().queryBytes());
+    this.federation = federation;
+    this.query = query;
+    this.budget = budget;
+    this.sink = sink;
+    this.disturbed = disturbed;
+    limitMicros = budget.micros;
+  }
+
+  RunStats execute(PreparedPlan.Compiled plan, int[] outputs) {
+    query.deadline().check();
+    try {
+      plan.operator().run(this, Batch.unit(plan.slots()), batch -> {
+        resultRows += batch.size();
+        sink.rows(batch.columns(outputs), batch.size(), terms);
+        spend((long) batch.size() * outputs.length);
+        return true;
+      });
+      return stats(true);
+    } catch (GaveUp _) {
+      return stats(false);
+    }
+  }
+
+  Federation federation() {
+    return federation;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  @Override
+  public TermTable terms() {
+    return terms;
+  }
+
+  @Override
+  protected long termBytes() {
+    return terms.bytesUsed();
+  }
+
+  @Override
+  protected void breathe() {
+    checkLimits();
+    if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
+      Fiber.pass();
+      sliceStartNanos = System.nanoTime();
+    }
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    super.reserve(bytes);
+    long change = bytesHeld() - countedBytes;
+    if (Math.abs(change) > SMALL_BYTES) {
+      countedBytes += change;
+      if (federation.heldBytes().addAndGet(change) > federation.limits().totalBytes() && change > 0) {
+        throw new HindsightException(ErrorCode.OVERLOADED, "other large queries hold the gateway's memory");
+      }
+    }
+  }
+
+  /** For a point where no operator holds an id. */
+  void forgetTermsIfMany() {
+    if (bytesHeld() > Math.min(FORGET_BYTES, federation.limits().queryBytes() / 4)) {
+      terms.truncate(0);
+      forgetAll();
+    }
+  }
+
+  /** Notes a call, to be closed with the run. */
+  void opened(ShardCall call, Shard shard, long keyTerms) {
+    if (calls.size() >= 256 && Integer.bitCount(calls.size()) == 1) {
+      calls.removeIf(ShardCall::isFinished);
+    }
+    calls.add(call);
+    stores |= 1L << shard.store();
+    keys += keyTerms;
+  }
+
+  void requested() {
+    requests++;
+    sentSinceWait = true;
+  }
+
+  /** Notes that the run needs a reply, whether or not it has come yet. */
+  void needsReply() {
+    rounds += sentSinceWait ? 1 : 0;
+    sentSinceWait = false;
+  }
+
+  void resumed() {
+    sliceStartNanos = System.nanoTime();
+  }
+
+  void received(Page page, int width) {
+    probes += page.probes();
+    entries += page.entries();
+    remoteRows += page.passed();
+    cells += (long) page.rows() * Math.max(1, width);
+  }
+
+  void disturbed() {
+    disturbed = true;
+  }
+
+  void checkLimits() {
+    query.deadline().check();
+    if (limitMicros < Double.POSITIVE_INFINITY && work().micros() > limitMicros) {
+      limitMicros = budget.overrun.applyAsDouble(stats(false));
+      if (limitMicros <= work().micros()) {
+        if (sink.reset()) {
+          throw new GaveUp();
+        }
+        limitMicros = Double.POSITIVE_INFINITY;
+      }
+    }
+  }
+
+  private Work work() {
+    return new Work(requests, rounds, keys, probes, entries, cells, rowsPassed() + remoteRows);
+  }
+
+  private RunStats stats(boolean finished) {
+    return new RunStats(finished ? rowsIn() : rowsIn().clone(), finished ? rowsOut() : rowsOut().clone(), work(), stores, resultRows, finished, disturbed);
+  }
+
+  @Override
+  public void close() {
+    calls.forEach(ShardCall::close);
+    if (countedBytes != 0) {
+      federation.heldBytes().addAndGet(-countedBytes);
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package dev.hindsight.query;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.algebra.Dataset;
+import java.util.Deque;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.engine.fragment.Fragment;
+import java.util.stream.IntStream;
+import dev.hindsight.query.plan.Leaves;
+import java.util.List;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.engine.Plan;
+import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.engine.Run;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.engine.Sink;
+import dev.hindsight.core.Slice;
+import dev.hindsight.engine.Table;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.TupleSet;
+/**
+ * Joins batches to a fragment that stores run.
+ *
+ * <p>Each distinct key is sent once, to the shards that may match it, and what comes back is
+ * remembered for later batches. An answer too long to remember is joined page by page instead.
+ * Either way a triple that several stores hold counts once: in memory by comparing rows, and page by
+ * page by asking the stores before it whether they hold the row too.
+ */
+final class RemoteOperator implements Operator {
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final int MIN_PAGE_ROWS = 16;
+
+  /** A request, and whether rows like its own may come from another store. */
+  private record Sent(ShardCall call, Router.Target target, boolean overlaps) {}
+
+  /** The keys that one run has asked about, and the rows that they gave. */
+  private final class Memory {
+    final TupleSet keys = new TupleSet(fragment.keys().length);
+    final Table rows = new Table(tableSlots);
+    final List<Sent> pending = new ArrayList<>();
+    int unreadKeys;
+    long bytes;
+  }
+
+  private final Leaves.Dispatch dispatch;
+  private final Fragment fragment;
+  private final byte[] fragmentBytes;
+  private final Router router;
+  private final boolean defaultAsNamed;
+
+  /** The key's number, from 1, then the outputs. */
+  private final int[] tableSlots;
+
+  /**
+   * Prepares a fragment.
+   *
+   * @param defaultAsNamed whether its named graphs are those that make up the default graph
+   */
+  RemoteOperator(Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed) {
+    this.dispatch = dispatch;
+    this.defaultAsNamed = defaultAsNamed;
+    fragment = dispatch.fragment();
+    fragmentBytes = fragment.toBytes();
+    router = new Router(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
+    tableSlots = IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs())).toArray();
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    ask((QueryRun) run, memory(run), input, -1L);
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    return join((QueryRun) run, input, -1L, sink);
+  }
+
+  private boolean join(QueryRun run, Batch input, long stores, Sink sink) {
+    Memory memory = memory(run);
+    Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores));
+    Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
+    List<Sent> pending = memory.pending;
+    if (pending.isEmpty()) {
+      run.count(dispatch.firstItem(), memory.unreadKeys, 0);
+      memory.unreadKeys = 0;
+      return memory.rows.join(run, keyed, unkeyed);
+    }
+    // Replicas cut pages by time as well as by size, so a short answer may still take several.
+    List<List<Page>> pages = new ArrayList<>(pending.size());
+    boolean complete = true;
+    for (Sent sent : pending) {
+      List<Page> own = new ArrayList<>(1);
+      int rows = 0;
+      do {
+        own.add(nextPage(run, sent, firstPageRows(run)));
+        rows += own.getLast().rows();
+      } while (!own.getLast().isLast() && rows < firstPageRows(run) && own.size() < 8);
+      complete &= own.getLast().isLast();
+      pages.add(own);
+    }
+    if (!complete) {
+      forget(run, memory);
+      return stream(run, memory, pages, keyed, unkeyed);
+    }
+    remember(run, memory, pages);
+    return memory.rows.join(run, keyed, unkeyed);
+  }
+
+  private Memory memory(Run run) {
+    Memory memory = run.local(this, Memory::new);
+    if (memory.pending.isEmpty() && memory.rows.size() + memory.keys.size() > 8 * run.batchRows() && fragment.keys().length > 0) {
+      forget(run, memory);
+      return run.local(this, Memory::new);
+    }
+    return memory;
+  }
+
+  private void forget(Run run, Memory memory) {
+    run.forget(this);
+    run.release(memory.bytes);
+  }
+
+  /** Sends the keys that are new, and returns each row's key number. */
+  private int[] ask(QueryRun run, Memory memory, Batch input, long stores) {
+    int first = memory.keys.size();
+    int[][] columns = input.columns(fragment.keys());
+    int[] numbers = new int[input.size()];
+    for (int row = 0; row < numbers.length; row++) {
+      numbers[row] = memory.keys.add(columns, row) + 1;
+    }
+    if (memory.keys.size() > first) {
+      memory.unreadKeys += memory.keys.size() - first;
+      Dataset dataset = defaultAsNamed ? new Dataset(null, run.query().dataset().defaultGraphs()) : run.query().dataset();
+      List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset);
+      boolean overlaps = !fragment.distinct() && targets.size() > 1 && targets.getFirst().shard.store() != targets.getLast().shard.store();
+      for (Router.Target target : targets) {
+        send(run, memory, target, dataset, overlaps);
+      }
+    }
+    return numbers;
+  }
+
+  private void send(QueryRun run, Memory memory, Router.Target target, Dataset dataset, boolean overlaps) {
+    Catalog catalog = run.query().catalog();
+    Shard shard = target.shard;
+    int width = fragment.keys().length;
+    Slice slice = new Slice();
+    for (int next = 0; next < target.count; ) {
+      Router.Target part = new Router.Target(shard);
+      Encoder keys = new Encoder(Math.min(MAX_REQUEST_BYTES, 64 * width * target.count));
+      for (; next < target.count && keys.size() < MAX_REQUEST_BYTES; next++) {
+        for (int i = 0; i < width; i++) {
+          int id = memory.keys.column(i)[target.keys[next]];
+          if (id == Terms.UNBOUND) {
+            keys.number(0);
+          } else {
+            run.terms().read(id, slice);
+            keys.slice(slice);
+          }
+        }
+        part.add(target.keys[next] + 1);
+      }
+      Encoder head = new Encoder(fragmentBytes.length + 192);
+      Requests.open(head, shard.id(), catalog.version(), catalog.lastCommit(shard.id()), firstPageRows(run), run.query().deadline().remainingMillis(), fragment, fragmentBytes, dataset, run);
+      byte[] request = head.number(part.count).followedBy(keys);
+      memory.pending.add(new Sent(new ShardCall(run, shard, request, (long) width * part.count), part, overlaps));
+    }
+  }
+
+  private int firstPageRows(QueryRun run) {
+    return (int) Math.min(run.federation().limits().pageRows(), Math.max(MIN_PAGE_ROWS, 4 * Math.min(dispatch.pageRows(), Integer.MAX_VALUE)));
+  }
+
+  private Page nextPage(QueryRun run, Sent sent, int rows) {
+    Page page = sent.call.page(rows);
+    run.received(page, fragment.outputs().length);
+    if (!page.isLast()) {
+      // Rows that have not been joined yet still show why a run is over its budget.
+      run.checkLimits();
+    }
+    return page;
+  }
+
+  private void remember(QueryRun run, Memory memory, List<List<Page>> pages) {
+    int total = 0;
+    boolean overlaps = false;
+    int answering = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      int before = total;
+      for (Page page : pages.get(i)) {
+        total += page.rows();
+      }
+      Sent sent = memory.pending.get(i);
+      overlaps |= sent.overlaps;
+      answering += total > before ? 1 : 0;
+      if (pages.get(i).size() == 1 && pages.get(i).getFirst().entries() == 0) {
+        router.wasted(run, sent.call.shard());
+      }
+    }
+    int[][] columns = new int[tableSlots.length][total];
+    int at = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      Router.Target target = memory.pending.get(i).target;
+      for (Page page : pages.get(i)) {
+        page.read(run, target.keys, target.count, columns, at);
+        at += page.rows();
+      }
+      // Replicas count a key once for each shard that got it.
+      run.count(dispatch.firstItem(), -target.count, 0);
+    }
+    run.count(dispatch.firstItem(), memory.unreadKeys, 0);
+    memory.unreadKeys = 0;
+    memory.pending.clear();
+    Batch rows = new Batch(columns, total);
+    if (overlaps && answering > 1) {
+      TupleSet seen = new TupleSet(columns.length);
+      rows = rows.where(row -> seen.addIfNew(columns, row));
+    }
+    memory.rows.addAll(rows.columns(), rows.size());
+    long bytes = Table.bytes(columns.length, rows.size());
+    memory.bytes += bytes;
+    run.reserve(bytes);
+  }
+
+  private boolean stream(QueryRun run, Memory memory, List<List<Page>> firstPages, Batch keyed, Sink sink) {
+    boolean wanted = memory.rows.join(run, keyed, sink);
+    int maxRows = run.federation().limits().pageRows();
+    RemoteOperator checker = null;
+    for (int i = 0; wanted && i < firstPages.size(); i++) {
+      Sent sent = memory.pending.get(i);
+      long earlierStores = (1L << sent.call.shard().store()) - 1;
+      Deque<Page> pages = new ArrayDeque<>(firstPages.set(i, List.of()));
+      for (int rows = firstPageRows(run); wanted && !pages.isEmpty(); ) {
+        Page page = pages.removeFirst();
+        boolean more = pages.isEmpty() && !page.isLast();
+        rows = (int) Math.min(maxRows, 8L * rows);
+        if (more && rows == maxRows) {
+          sent.call.readAhead(rows);
+        }
+        int[][] columns = new int[tableSlots.length][page.rows()];
+        page.read(run, sent.target.keys, sent.target.count, columns, 0);
+        Batch found = new Batch(columns, page.rows());
+        if (sent.overlaps && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
+          checker = checker == null ? checker(run) : checker;
+          found = checker.withoutHeld(run, this, memory.keys, found, earlierStores);
+        }
+        Table table = new Table(tableSlots);
+        table.addAll(found.columns(), found.size());
+        wanted = table.join(run, keyed, sink);
+        if (dispatch.forgets()) {
+          run.forgetTermsIfMany();
+        }
+        if (wanted && more) {
+          pages.add(nextPage(run, sent, rows));
+        }
+      }
+    }
+    memory.pending.forEach(sent -> sent.call.close());
+    return wanted;
+  }
+
+  /** The same fragment with whole rows as its keys, which so asks whether a store holds them. */
+  private RemoteOperator checker(QueryRun run) {
+    int[] whole = IntStream.concat(Arrays.stream(fragment.keys()), Arrays.stream(fragment.outputs())).sorted().distinct().toArray();
+    Fragment check = new Fragment(fragment.plan(), fragment.slots(), fragment.items(), fragment.parameters(), whole, new int[0], true);
+    return new RemoteOperator(run.query().catalog(), new Leaves.Dispatch(check, dispatch.stores(), dispatch.route(), dispatch.keySlot(), Plan.Stage.UNCOUNTED, Long.MAX_VALUE, false), defaultAsNamed);
+  }
+
+  /** Those of another operator's rows that none of some stores holds. */
+  private Batch withoutHeld(QueryRun run, RemoteOperator source, TupleSet keys, Batch found, long stores) {
+    int origin = fragment.slots() - 1;
+    int[][] columns = new int[fragment.slots()][];
+    for (int i = 0; i < source.fragment.keys().length; i++) {
+      int[] values = keys.column(i);
+      columns[source.fragment.keys()[i]] = IntStream.range(0, found.size()).map(row -> values[found.value(0, row) - 1]).toArray();
+    }
+    for (int i = 1; i < source.tableSlots.length; i++) {
+      columns[source.tableSlots[i]] = found.columns()[i];
+    }
+    boolean[] held = new boolean[found.size()];
+    join(run, new Batch(columns, found.size()).numbered(origin), stores, matches -> {
+      for (int row = 0; row < matches.size(); row++) {
+        held[matches.value(origin, row) - 1] = true;
+      }
+      return true;
+    });
+    if (run.existing(this) instanceof Memory memory) {
+      forget(run, memory);
+    }
+    return found.where(row -> !held[row]);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.hindsight.query;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Collections;
+import java.util.HashMap;
+import dev.hindsight.catalog.Layout;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.catalog.Shard;
+import java.util.stream.Stream;
+/**
+ * Picks the copy of a shard to ask, from what each event loop has just seen of the nodes. It knows
+ * nothing of plans, and plans learn nothing from it, so a pause moves requests and no join order.
+ *
+ * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
+ * another when its own is silent, has failed, or has a much longer queue. A mirror is used only when
+ * no copy at home is well, and then only as fast as it answers.
+ */
+final class Replicas {
+  private static final long SILENT_NANOS = 8_000_000;
+  private static final long FAILED_NANOS = 500_000_000;
+  private static final int LOYALTY = 12;
+  private static final int MIRROR_IN_FLIGHT = 64;
+  private static final long MIRROR_PENALTY = 1L << 20;
+  private static final long SILENT_PENALTY = 1L << 30;
+  private static final long FAILED_PENALTY = 1L << 50;
+
+  /** Each request earns this share of a hedge, up to a burst. */
+  private static final double HEDGE_SHARE = 0.05;
+
+  private static final double HEDGE_BURST = 200;
+
+  /** One loop's view of one node. */
+  static final class Node {
+    final String name;
+    private final AtomicInteger inFlight = new AtomicInteger();
+    private long heardNanos;
+    private long failedNanos = System.nanoTime() - FAILED_NANOS;
+
+    Node(String name) {
+      this.name = name;
+    }
+
+    void sent(long now) {
+      if (inFlight.getAndIncrement() == 0) {
+        heardNanos = now;
+      }
+    }
+
+    void answered(boolean well) {
+      inFlight.decrementAndGet();
+      heardNanos = System.nanoTime();
+      if (!well) {
+        failedNanos = heardNanos;
+      }
+    }
+
+    long penalty(long now) {
+      int waiting = inFlight.get();
+      long silence = waiting == 0 ? 0 : now - heardNanos;
+      return waiting + (silence > SILENT_NANOS ? SILENT_PENALTY + silence : 0) + (now - failedNanos < FAILED_NANOS ? FAILED_PENALTY : 0);
+    }
+  }
+
+  /** A shard's copies in one loop's order of preference. Mirrors follow the first {@code home}. */
+  record Copies(Node[] nodes, int home) {
+    /** The index of the best copy that is not in a mask, or -1. */
+    int best(long excluded, long now) {
+      int best = -1;
+      long lowest = Long.MAX_VALUE;
+      for (int i = 0; i < nodes.length; i++) {
+        long penalty = nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY);
+        if (i >= home) {
+          penalty += nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
+        }
+        if ((excluded >>> i & 1) == 0 && penalty < lowest) {
+          best = i;
+          lowest = penalty;
+        }
+        if (lowest <= LOYALTY) {
+          break;
+        }
+      }
+      return best;
+    }
+  }
+
+  /** The state of one thread. */
+  static final class View {
+    private final int preference;
+    private final Map<String, Node> nodes = new HashMap<>();
+    private @Nullable Copies[] byShard = new Copies[0];
+    private long epoch = -1;
+    private double hedges = HEDGE_BURST;
+
+    View(int preference) {
+      this.preference = preference;
+    }
+
+    Copies copies(Layout layout, Shard shard) {
+      hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
+      if (layout.epoch() != epoch) {
+        epoch = layout.epoch();
+        byShard = new Copies[layout.shards().size()];
+      }
+      Copies copies = byShard[shard.id()];
+      if (copies == null) {
+        copies = order(shard);
+        byShard[shard.id()] = copies;
+      }
+      return copies;
+    }
+
+    boolean takeHedge() {
+      boolean allowed = hedges >= 1;
+      hedges -= allowed ? 1 : 0;
+      return allowed;
+    }
+
+    private Copies order(Shard shard) {
+      List<String> home = new ArrayList<>(shard.voters());
+      List<String> mirrors = new ArrayList<>();
+      shard.followers().forEach(follower -> (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
+      Collections.rotate(home, preference + shard.id());
+      Collections.rotate(mirrors, preference);
+      return new Copies(Stream.concat(home.stream(), mirrors.stream()).limit(Long.SIZE - 1).map(name -> nodes.computeIfAbsent(name, Node::new)).toArray(Node[]::new), home.size());
+    }
+  }
+
+  @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
+  private final ThreadLocal<View> views;
+
+  Replicas(String self) {
+    AtomicInteger next = new AtomicInteger(self.hashCode() & 0xFFFF);
+    views = ThreadLocal.withInitial(() -> new View(next.getAndIncrement()));
+  }
+
+  View view() {
+    return views.get();
+  }
+}

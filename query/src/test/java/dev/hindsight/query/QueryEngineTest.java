@@ -1,0 +1,160 @@
+package dev.hindsight.query;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import dev.hindsight.core.ErrorCode;
+import java.util.HashSet;
+import dev.hindsight.core.HindsightException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import dev.hindsight.sparql.Queries;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import dev.hindsight.core.Term;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+class QueryEngineTest {
+  private static final String PREFIX = "PREFIX : <urn:x:> ";
+
+  private TestFederation stores;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    stores = new TestFederation(folder, 1, 2, 3);
+  }
+
+  @AfterEach
+  void stop() {
+    stores.close();
+  }
+
+  @Test
+  void aStarMatchesAcrossStoresAndOverlapCountsOnce() {
+    insert(0, "s p 1", "s q 2");
+    insert(1, "s q 2", "s r 3");
+    check("SELECT ?a ?b ?c { ?s :p ?a; :q ?b; :r ?c }", "1 2 3");
+    check("SELECT (SUM(?b) AS ?n) { ?s :q ?b }", "2");
+    check("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", "3");
+    check("SELECT ?g { GRAPH ?g { :s :q 2 } }", "s0", "s1");
+  }
+
+  @Test
+  void bindingsAreNotPushedWhereTheyWouldChangeScope() {
+    insert(0, "a p 1", "a q 2", "a r 3");
+    check("SELECT ?n ?m { ?d :p ?n OPTIONAL { ?d :q ?m OPTIONAL { ?d :r ?n } } }", "1 -");
+    check("SELECT ?m { ?d :p ?n OPTIONAL { ?d :q ?m FILTER(?n > 0) } }", "2");
+    check("SELECT ?n { ?d :p ?n { ?d :q ?m FILTER(!BOUND(?n)) } }", "1");
+    check("SELECT ?n { ?d :p ?n MINUS { ?e :q ?m } }", "1");
+    check("SELECT ?n { ?d :p ?n FILTER NOT EXISTS { ?e :q ?m } }");
+    check("SELECT ?n { VALUES ?d { :a UNDEF } ?d :p ?n }", "1", "1");
+  }
+
+  @Test
+  void pathsCrossStores() {
+    insert(0, "a p b");
+    insert(2, "b p c", "c p a", "c q 1");
+    check("SELECT ?x { :a :p* ?x }", "a", "b", "c");
+    check("SELECT ?x { :z :p* ?x }", "z");
+    check("SELECT ?x { ?x :p+ ?x }", "a", "b", "c");
+    check("SELECT ?x { ?x :p?/:q 1 }", "b", "c");
+    check("SELECT ?y { VALUES ?x { :z } ?x :p* ?y }");
+  }
+
+  @Test
+  void subqueriesKeepTheirLimits() {
+    insert(1, "a p 1", "b p 2", "b q 3");
+    check("SELECT ?d { ?d :q ?m { SELECT ?d { ?d :p ?n } ORDER BY ?n LIMIT 1 } }");
+    check("SELECT ?d { ?d :p ?n } ORDER BY DESC(?n) LIMIT 1", "b");
+    check("SELECT ?g ?n { GRAPH ?g { SELECT (COUNT(*) AS ?n) { ?s :p ?o } } }", "s1 2");
+  }
+
+  @Test
+  void aLongOverlappingResultStreamsInLittleMemory() {
+    insert(0, numbered(0, 30_000));
+    insert(2, numbered(20_000, 50_000));
+    QueryEngine small = new QueryEngine(stores, Endpoints.NONE, new QueryEngine.Limits(256, 512, 1 << 20, 1 << 20));
+
+    List<List<Term>> rows = stores.select(small, PREFIX + "SELECT * { ?s :p ?o }", new ArrayList<>());
+
+    assertEquals(50_000, rows.size());
+    assertEquals(50_000, new HashSet<>(rows).size());
+    var tooMuch = assertThrows(HindsightException.class, () -> stores.select(small, PREFIX + "SELECT * { ?s :p ?o } ORDER BY ?o", new ArrayList<>()));
+    assertEquals(ErrorCode.MEMORY_LIMIT, tooMuch.code());
+    assertEquals(0, stores.openCursors());
+  }
+
+  @Test
+  void aLimitStopsTheStoresEarly() {
+    insert(1, numbered(0, 30_000));
+    List<RunStats> stats = new ArrayList<>();
+
+    assertEquals(1, stores.select(new QueryEngine(stores, Endpoints.NONE), "SELECT * { ?s ?p ?o } LIMIT 1", stats).size());
+
+    assertTrue(stats.getFirst().work().cells() < 500, stats.toString());
+    assertEquals(0, stores.openCursors());
+  }
+
+  @Test
+  void aLostCopyCostsNothingAndALostStoreIsNamed() {
+    insert(0, "a p 1");
+    insert(1, "a q 2");
+    insert(2, "a r 3");
+    stores.kill("s1-a");
+    stores.pause("s2-a");
+    assertEquals(List.of("2 3"), text(stores.select(PREFIX + "SELECT ?m ?k { ?d :q ?m; :r ?k }")));
+
+    stores.kill("s1-b");
+    var failure = assertThrows(HindsightException.class, () -> stores.select(PREFIX + "SELECT * { ?d :p ?n OPTIONAL { ?d :q ?m } }"));
+    assertEquals(ErrorCode.STORE_UNREACHABLE, failure.code());
+    assertTrue(failure.getMessage().contains("store s1"), failure.getMessage());
+    check("SELECT ?n { ?d :p ?n }", "1");
+  }
+
+  @Test
+  void keyFiltersStopWastedRequestsAndSeeLaterInserts() {
+    insert(0, "a p 1");
+    insert(1, "b p 2");
+    QueryEngine engine = stores.engineWithFilters();
+    List<RunStats> stats = new ArrayList<>();
+    for (int run = 0; run < 100_000 && (stats.isEmpty() || stats.getLast().stores() != 1); run++) {
+      assertEquals(List.of("1"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
+    }
+    assertEquals(0b11, stats.getFirst().stores());
+    assertEquals(0b01, stats.getLast().stores());
+
+    insert(1, "a p 3");
+
+    assertEquals(List.of("1", "3"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
+  }
+
+  private static String[] numbered(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> "n" + i + " p " + i).toArray(String[]::new);
+  }
+
+  private void insert(int store, String... triples) {
+    Term graph = stores.catalog().layout().store(store).graph();
+    stores.insert(store, Arrays.stream(triples).map(triple -> triple.split(" ")).map(words -> new Quad(term(words[0]), term(words[1]), term(words[2]), graph)).toList());
+  }
+
+  private void check(String query, String... expected) {
+    assertEquals(List.of(expected), text(stores.select(PREFIX + query)), query);
+    for (int seed = 0; seed < 50; seed++) {
+      assertEquals(List.of(expected), text(stores.select(Queries.parse(PREFIX + query, null), new Random(seed))), query + " with seed " + seed);
+    }
+  }
+
+  private static Term term(String word) {
+    return Character.isDigit(word.charAt(0)) ? Term.integer(Long.parseLong(word)) : Term.iri("urn:x:" + word);
+  }
+
+  private static List<String> text(List<List<Term>> rows) {
+    return rows.stream().map(row -> row.stream().map(term -> term == null ? "-" : term.text().replaceAll(".*:", "")).collect(Collectors.joining(" "))).sorted().toList();
+  }
+}

@@ -1,0 +1,193 @@
+package dev.hindsight.query;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.query.plan.Choices;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.engine.fragment.FragmentService;
+import dev.hindsight.core.HindsightException;
+import java.util.stream.IntStream;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
+import dev.hindsight.wire.Loops;
+import java.util.Map;
+import dev.hindsight.wire.Network;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.sparql.ParsedQuery;
+import java.nio.file.Path;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.core.Quad;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Service;
+import java.util.Set;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.storage.Change;
+import io.netty.channel.EventLoopGroup;
+import java.util.random.RandomGenerator;
+/** Stores with real storage, fragments and plans in one process: all but sockets and the ledger. */
+public final class TestFederation implements Network, AutoCloseable {
+  private final EventLoopGroup loops = Loops.create("federation", 1);
+  private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
+  private final List<ShardStore> shards = new ArrayList<>();
+  private final Set<String> down = ConcurrentHashMap.newKeySet();
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
+  private final List<KeyFilters> listeners = new ArrayList<>();
+  private final FragmentService fragments;
+  private Catalog catalog;
+
+  /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
+  public TestFederation(Path folder, int... shardCounts) {
+    Layout layout = Layout.EMPTY;
+    for (int store = 0; store < shardCounts.length; store++) {
+      layout = layout.with(new LayoutChange.AddStore("s" + store, Collections.nCopies(shardCounts[store], List.of("s" + store + "-a", "s" + store + "-b"))));
+    }
+    catalog = Catalog.of(layout);
+    layout.shards().forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
+    ShardViews views = (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
+    fragments = FragmentService.start(this, views);
+    KeyFilterService.start(this, views);
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** Inserts into a store, which must be the home of the quads' graphs. */
+  public void insert(int store, Collection<Quad> quads) {
+    CommitRecordBuilder builder = CommitRecord.builder();
+    Map<Shard, List<Quad>> byShard = quads.stream().collect(Collectors.groupingBy(quad -> catalog.layout().shardFor(store, quad.subject().hash())));
+    byShard.forEach((shard, own) -> own.forEach(quad -> builder.insert(shard, quad)));
+    CommitRecord record = builder.build(new WriteId(catalog.version(), 0, 0));
+    catalog = catalog.apply(record);
+    byShard.forEach((shard, own) -> shards.get(shard.id()).apply(catalog.version(), Change.of(List.of(), List.of(), own)));
+    listeners.forEach(filters -> filters.changed(record, catalog));
+  }
+
+  /** An engine whose key filters hear of later inserts. */
+  public QueryEngine engineWithFilters() {
+    QueryEngine engine = new QueryEngine(this, Endpoints.NONE);
+    engine.keyFilters().jumped(catalog);
+    listeners.add(engine.keyFilters());
+    return engine;
+  }
+
+  /** The answer under the baseline plan. Unbound is null. */
+  public List<List<Term>> select(String text) {
+    return select(new QueryEngine(this, Endpoints.NONE), text, new ArrayList<>());
+  }
+
+  public List<List<Term>> select(QueryEngine engine, String text, List<RunStats> stats) {
+    Query query = query(Queries.parse(text, null));
+    Outline outline = Outline.of(query.shape());
+    Rows rows = new Rows();
+    stats.add(run(engine, query, new PreparedPlan(outline, Planner.choose(outline, catalog, 0, Estimates.CATALOG)), Double.POSITIVE_INFINITY, rows));
+    return rows.all;
+  }
+
+  /** The answer under random legal plans and sizes, with re-plans in the middle of runs. */
+  public List<List<Term>> select(ParsedQuery parsed, RandomGenerator random) {
+    Query query = query(parsed);
+    Outline outline = Outline.of(query.shape());
+    int[] sizes = {1, 2, 3, 7, 64, 8192};
+    QueryEngine engine = new QueryEngine(this, Endpoints.NONE, new QueryEngine.Limits(sizes[random.nextInt(sizes.length)], sizes[random.nextInt(sizes.length)], 1L << 30, 1L << 31));
+    Rows rows = new Rows();
+    while (true) {
+      Choices choices = random.nextInt(4) == 0 ? Planner.choose(outline, catalog, 0, Estimates.CATALOG) : Planner.random(outline, catalog, random);
+      if (run(engine, query, new PreparedPlan(outline, choices), random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY, rows).finished()) {
+        return rows.all;
+      }
+    }
+  }
+
+  public Query query(ParsedQuery parsed) {
+    return new Query(parsed.shape(), parsed.parameters(), parsed.dataset(), catalog, Query.ALL_STORES, Deadline.afterMillis(120_000), false, false, null);
+  }
+
+  public RunStats run(QueryEngine engine, Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
+    return Fiber.await(Fiber.start(loops.next(), () -> engine.run(query, plan, budgetMicros, sink)));
+  }
+
+  /** From now on the node refuses connections. */
+  public void kill(String node) {
+    down.add(node);
+  }
+
+  /** From now on the node never answers. */
+  public void pause(String node) {
+    silent.add(node);
+  }
+
+  /** The fragments that wait between pages, once all messages so far have been handled. */
+  public int openCursors() {
+    for (int turn = 0; turn < 8; turn++) {
+      loops.submit(() -> {}).syncUninterruptibly();
+    }
+    return fragments.openCursors();
+  }
+
+  @Override
+  public String self() {
+    return "gateway";
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis) {
+    if (down.contains(node)) {
+      return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is down"));
+    }
+    if (silent.contains(node)) {
+      return new CompletableFuture<>();
+    }
+    return CompletableFuture.completedFuture(request).thenComposeAsync(handlers.get(service)::handle, loops).whenCompleteAsync((_, _) -> {}, loops);
+  }
+
+  @Override
+  public void tell(String node, Service service, byte[] request) {
+    call(node, service, request, 0);
+  }
+
+  @Override
+  public void serve(Service service, Handler handler) {
+    handlers.put(service, handler);
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    shards.forEach(ShardStore::close);
+  }
+
+  /** Keeps a result. */
+  public static final class Rows implements ResultSink {
+    public final List<List<Term>> all = new ArrayList<>();
+
+    @Override
+    public void rows(int[][] columns, int count, Terms terms) {
+      IntStream.range(0, count).forEach(row -> all.add(Arrays.stream(columns).map(column -> column[row] == Terms.UNBOUND ? null : terms.term(column[row])).toList()));
+    }
+
+    @Override
+    public boolean reset() {
+      all.clear();
+      return true;
+    }
+  }
+}
