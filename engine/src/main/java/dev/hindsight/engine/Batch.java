@@ -1,8 +1,9 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.core.Terms;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.core.Terms;
+
 /**
  * Solutions, as one column of term ids for each slot. A missing column is unbound in every row. A
  * batch never changes, so batches share columns.

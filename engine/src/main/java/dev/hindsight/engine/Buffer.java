@@ -2,6 +2,7 @@ package dev.hindsight.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** Joins small batches into full ones, since each batch may cost a round trip further on. */
 final class Buffer implements Sink {
   private final Run run;

@@ -1,9 +1,10 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import dev.hindsight.core.Terms;
+
 /**
  * Repeated path steps. It first explores from all of a batch's starts together, one round of
  * requests for each level, and then walks the edges that it found from each start in memory.
@@ -20,14 +21,21 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
     Arrays.setAll(starts, row -> graph.node(startColumn, row));
     explore(run, graph, starts, input.columns().length);
 
-    Pairs pairs = new Pairs(run, input, sink, (output, nodes, count) -> output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));
+    Pairs pairs =
+        new Pairs(
+            run,
+            input,
+            sink,
+            (output, nodes, count) ->
+                output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));
     for (int row = 0; row < starts.length; row++) {
       int reached = graph.walk(starts[row], plan.reflexive(), plan.transitive());
       run.passed(reached);
       int wanted = input.value(plan.end(), row);
       for (int i = 0; i < reached; i++) {
         int node = graph.queue[i];
-        if ((wanted == Terms.UNBOUND || wanted == graph.nodes.column(0)[node]) && !pairs.add(row, node)) {
+        if ((wanted == Terms.UNBOUND || wanted == graph.nodes.column(0)[node])
+            && !pairs.add(row, node)) {
           return false;
         }
       }
@@ -43,18 +51,26 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
       for (int first = 0; first < frontier.length; first += run.batchRows()) {
         int size = Math.min(run.batchRows(), frontier.length - first);
         int[][] columns = new int[slots][];
-        columns[plan.from()] = Batch.gather(graph.nodes.column(0), Arrays.copyOfRange(frontier, first, first + size), size);
-        step.run(run, new Batch(columns, size), found -> {
-          int[][] from = found.columns(new int[] {plan.from()});
-          int[][] to = found.columns(new int[] {plan.to()});
-          for (int row = 0; row < found.size(); row++) {
-            graph.link(graph.node(from, row), graph.node(to, row));
-          }
-          run.reserve((long) EDGE_BYTES * found.size());
-          return true;
-        });
+        columns[plan.from()] =
+            Batch.gather(
+                graph.nodes.column(0), Arrays.copyOfRange(frontier, first, first + size), size);
+        step.run(
+            run,
+            new Batch(columns, size),
+            found -> {
+              int[][] from = found.columns(new int[] {plan.from()});
+              int[][] to = found.columns(new int[] {plan.to()});
+              for (int row = 0; row < found.size(); row++) {
+                graph.link(graph.node(from, row), graph.node(to, row));
+              }
+              run.reserve((long) EDGE_BYTES * found.size());
+              return true;
+            });
       }
-      frontier = plan.transitive() ? graph.claim(Arrays.stream(graph.target, firstEdge, graph.edges)) : new int[0];
+      frontier =
+          plan.transitive()
+              ? graph.claim(Arrays.stream(graph.target, firstEdge, graph.edges))
+              : new int[0];
     }
   }
 
@@ -93,12 +109,13 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
     /** Those of the nodes whose edges have not been asked for. */
     int[] claim(IntStream candidates) {
       IntStream.Builder fresh = IntStream.builder();
-      candidates.forEach(node -> {
-        if (!expanded.get(node)) {
-          expanded.set(node);
-          fresh.add(node);
-        }
-      });
+      candidates.forEach(
+          node -> {
+            if (!expanded.get(node)) {
+              expanded.set(node);
+              fresh.add(node);
+            }
+          });
       return fresh.build().toArray();
     }
 

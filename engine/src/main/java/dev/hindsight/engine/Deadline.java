@@ -3,6 +3,7 @@ package dev.hindsight.engine;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.concurrent.TimeUnit;
+
 /** When a run must stop. Any thread may cancel it. */
 public final class Deadline {
   private final long endNanos;
@@ -13,7 +14,8 @@ public final class Deadline {
   }
 
   public static Deadline afterMillis(long millis) {
-    return new Deadline(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, 1L << 40)));
+    return new Deadline(
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, 1L << 40)));
   }
 
   public void cancel() {

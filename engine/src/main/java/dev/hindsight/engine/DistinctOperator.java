@@ -6,12 +6,15 @@ record DistinctOperator(Operator source, int[] slots) implements Operator {
   public boolean run(Run run, Batch input, Sink sink) {
     TupleSet seen = new TupleSet(slots.length);
     try {
-      return source.run(run, input, batch -> {
-        int[][] columns = batch.columns(slots);
-        Batch fresh = batch.where(row -> seen.addIfNew(columns, row));
-        run.reserve(Table.bytes(slots.length, fresh.size()));
-        return fresh.pushTo(sink);
-      });
+      return source.run(
+          run,
+          input,
+          batch -> {
+            int[][] columns = batch.columns(slots);
+            Batch fresh = batch.where(row -> seen.addIfNew(columns, row));
+            run.reserve(Table.bytes(slots.length, fresh.size()));
+            return fresh.pushTo(sink);
+          });
     } finally {
       run.release(Table.bytes(slots.length, seen.size()));
     }

@@ -1,7 +1,8 @@
 package dev.hindsight.engine;
 
-import java.util.Arrays;
 import dev.hindsight.core.Term;
+import java.util.Arrays;
+
 /** EXISTS for a whole batch at once. The pattern stops when every row has a match. */
 record ExistsOperator(Operator pattern, int origin, int mark) implements Operator {
   @Override
@@ -10,16 +11,19 @@ record ExistsOperator(Operator pattern, int origin, int mark) implements Operato
     int[] marks = new int[input.size()];
     Arrays.fill(marks, run.terms().intern(Term.FALSE));
     int[] undecided = {input.size()};
-    pattern.run(run, input.numbered(origin), output -> {
-      for (int row = 0; row < output.size(); row++) {
-        int source = output.value(origin, row) - 1;
-        if (marks[source] != yes) {
-          marks[source] = yes;
-          undecided[0]--;
-        }
-      }
-      return undecided[0] > 0;
-    });
+    pattern.run(
+        run,
+        input.numbered(origin),
+        output -> {
+          for (int row = 0; row < output.size(); row++) {
+            int source = output.value(origin, row) - 1;
+            if (marks[source] != yes) {
+              marks[source] = yes;
+              undecided[0]--;
+            }
+          }
+          return undecided[0] > 0;
+        });
     return sink.accept(input.with(mark, marks));
   }
 

@@ -1,10 +1,11 @@
 package dev.hindsight.engine;
 
-import dev.hindsight.functions.Accumulator;
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.functions.Accumulator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+
 /** GROUP BY and aggregates, by hashing. */
 final class GroupOperator implements Operator {
   private final Operator source;
@@ -25,22 +26,25 @@ final class GroupOperator implements Operator {
     Accumulator[] accumulators = new Accumulator[factories.size()];
     Arrays.setAll(accumulators, i -> factories.get(i).get());
     long[] reserved = {0};
-    source.run(run, input, batch -> {
-      int[][] keyColumns = batch.columns(keys);
-      for (int row = 0; row < batch.size(); row++) {
-        int group = groups.add(keyColumns, row);
-        for (Accumulator accumulator : accumulators) {
-          accumulator.add(run, batch.columns(), row, group);
-        }
-      }
-      long bytes = Table.bytes(keys.length, groups.size());
-      for (Accumulator accumulator : accumulators) {
-        bytes += accumulator.bytesUsed();
-      }
-      run.reserve(bytes - reserved[0]);
-      reserved[0] = bytes;
-      return true;
-    });
+    source.run(
+        run,
+        input,
+        batch -> {
+          int[][] keyColumns = batch.columns(keys);
+          for (int row = 0; row < batch.size(); row++) {
+            int group = groups.add(keyColumns, row);
+            for (Accumulator accumulator : accumulators) {
+              accumulator.add(run, batch.columns(), row, group);
+            }
+          }
+          long bytes = Table.bytes(keys.length, groups.size());
+          for (Accumulator accumulator : accumulators) {
+            bytes += accumulator.bytesUsed();
+          }
+          run.reserve(bytes - reserved[0]);
+          reserved[0] = bytes;
+          return true;
+        });
     // With no keys there is one group, even of nothing.
     int count = keys.length == 0 ? 1 : groups.size();
     boolean wanted = true;

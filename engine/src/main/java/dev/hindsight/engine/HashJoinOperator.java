@@ -15,14 +15,19 @@ public record HashJoinOperator(Operator right, int[] slots) implements Operator 
   }
 
   Table table(Run run, Batch input) {
-    return run.local(this, () -> {
-      Table table = new Table(slots);
-      right.run(run, Batch.unit(input.columns().length), batch -> {
-        table.addAll(batch.columns(slots), batch.size());
-        run.reserve(Table.bytes(slots.length, batch.size()));
-        return true;
-      });
-      return table;
-    });
+    return run.local(
+        this,
+        () -> {
+          Table table = new Table(slots);
+          right.run(
+              run,
+              Batch.unit(input.columns().length),
+              batch -> {
+                table.addAll(batch.columns(slots), batch.size());
+                run.reserve(Table.bytes(slots.length, batch.size()));
+                return true;
+              });
+          return table;
+        });
   }
 }

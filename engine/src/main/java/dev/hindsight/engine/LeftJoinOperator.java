@@ -6,12 +6,15 @@ record LeftJoinOperator(Operator right, int origin) implements Operator {
   public boolean run(Run run, Batch input, Sink sink) {
     boolean[] extended = new boolean[input.size()];
     Buffer buffer = new Buffer(run, sink);
-    return right.run(run, input.numbered(origin), output -> {
-          for (int row = 0; row < output.size(); row++) {
-            extended[output.value(origin, row) - 1] = true;
-          }
-          return buffer.accept(output.without(origin));
-        })
+    return right.run(
+            run,
+            input.numbered(origin),
+            output -> {
+              for (int row = 0; row < output.size(); row++) {
+                extended[output.value(origin, row) - 1] = true;
+              }
+              return buffer.accept(output.without(origin));
+            })
         && input.where(row -> !extended[row]).pushTo(buffer)
         && buffer.flush();
   }

@@ -1,11 +1,12 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import dev.hindsight.algebra.Operand;
-import dev.hindsight.storage.ShardView;
 import java.util.stream.Stream;
+
 /** Probes the local shard once for each input row, reading matches straight into columns. */
 final class MatchOperator implements Operator {
   private static final int PLACES = 4;
@@ -18,7 +19,10 @@ final class MatchOperator implements Operator {
 
   MatchOperator(Plan.Match plan) {
     this.plan = plan;
-    operands = Stream.of(plan.subject(), plan.predicate(), plan.object(), plan.graph()).filter(Objects::nonNull).toList();
+    operands =
+        Stream.of(plan.subject(), plan.predicate(), plan.object(), plan.graph())
+            .filter(Objects::nonNull)
+            .toList();
     for (int place = 0; place < operands.size(); place++) {
       if (operands.get(place) instanceof Operand.Variable(int slot)) {
         slots[place] = slot;
@@ -74,7 +78,8 @@ final class MatchOperator implements Operator {
   private int[][] grow(int[][] found, int capacity) {
     for (int place = 0; place < PLACES; place++) {
       if (slots[place] != NO_SLOT) {
-        found[place] = found[place] == null ? new int[capacity] : Arrays.copyOf(found[place], capacity);
+        found[place] =
+            found[place] == null ? new int[capacity] : Arrays.copyOf(found[place], capacity);
       }
     }
     return found;

@@ -2,7 +2,9 @@ package dev.hindsight.engine;
 
 /** A running form of a {@link Plan}. */
 public interface Operator {
-  /** Pushes every solution that extends a row of the input. Returns false if the sink stopped it. */
+  /**
+   * Pushes every solution that extends a row of the input. Returns false if the sink stopped it.
+   */
   boolean run(Run run, Batch input, Sink sink);
 
   /**

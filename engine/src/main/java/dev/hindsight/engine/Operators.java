@@ -1,10 +1,11 @@
 package dev.hindsight.engine;
 
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.algebra.Expression;
-import java.util.List;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Evaluator;
+import java.util.List;
+
 /** Turns plans into operators, and holds those that are a few lines long. */
 public final class Operators {
   private Operators() {}
@@ -16,23 +17,28 @@ public final class Operators {
       case Plan.Filter(var condition) -> filter(Evaluator.compile(condition));
       case Plan.Bind(var slot, var value) -> bind(slot, value);
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
-      case Plan.Exists(var pattern, var origin, var mark) -> new ExistsOperator(compile(pattern), origin, mark);
-      case Plan.Union(var branches) -> new UnionOperator(branches.stream().map(Operators::compile).toList());
+      case Plan.Exists(var pattern, var origin, var mark) ->
+          new ExistsOperator(compile(pattern), origin, mark);
+      case Plan.Union(var branches) ->
+          new UnionOperator(branches.stream().map(Operators::compile).toList());
       case Plan.Values values -> new HashJoinOperator(values(values), values.slots());
       case Plan.HashJoin(var right, var slots) -> new HashJoinOperator(compile(right), slots);
       case Plan.Minus(var right, var slots) -> minus(new HashJoinOperator(compile(right), slots));
       case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
-      case Plan.ForEach(var slot, var parameter, var body) -> forEach(slot, parameter, compile(body));
+      case Plan.ForEach(var slot, var parameter, var body) ->
+          forEach(slot, parameter, compile(body));
       case Plan.Group group -> new GroupOperator(group);
       case Plan.Order order -> new OrderOperator(order);
       case Plan.Distinct(var input, var slots) -> new DistinctOperator(compile(input), slots);
-      case Plan.Window(var input, var offset, var limit) -> new WindowOperator(compile(input), offset, limit);
+      case Plan.Window(var input, var offset, var limit) ->
+          new WindowOperator(compile(input), offset, limit);
       case Plan.External(var operator) -> operator;
     };
   }
 
   private static Operator filter(Evaluator condition) {
-    return (run, input, sink) -> input.where(row -> condition.test(run, input.columns(), row)).pushTo(sink);
+    return (run, input, sink) ->
+        input.where(row -> condition.test(run, input.columns(), row)).pushTo(sink);
   }
 
   private static Operator bind(int slot, Expression expression) {
@@ -45,7 +51,10 @@ public final class Operators {
       }
       int[] earlier = input.column(slot);
       Batch bound = input.with(slot, values);
-      return (earlier == null ? bound : bound.where(row -> earlier[row] == Terms.UNBOUND || earlier[row] == values[row])).pushTo(sink);
+      return (earlier == null
+              ? bound
+              : bound.where(row -> earlier[row] == Terms.UNBOUND || earlier[row] == values[row]))
+          .pushTo(sink);
     };
   }
 
@@ -78,7 +87,10 @@ public final class Operators {
       for (int row = 0; row < input.size(); row++) {
         int value = column[0][row];
         if (seen.addIfNew(column, row)
-            && !run.withParameter(parameter, run.terms().term(value), () -> body.run(run, input.where(other -> column[0][other] == value), sink))) {
+            && !run.withParameter(
+                parameter,
+                run.terms().term(value),
+                () -> body.run(run, input.where(other -> column[0][other] == value), sink))) {
           return false;
         }
       }

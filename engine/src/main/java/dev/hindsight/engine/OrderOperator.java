@@ -1,11 +1,12 @@
 package dev.hindsight.engine;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.functions.Evaluator;
+import dev.hindsight.functions.TermOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.hindsight.functions.Evaluator;
 import java.util.List;
-import dev.hindsight.functions.TermOrder;
+
 /** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
 final class OrderOperator implements Operator {
   private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
@@ -27,19 +28,22 @@ final class OrderOperator implements Operator {
     List<Batch> held = new ArrayList<>();
     long[] rows = {0};
     long rowBytes = Table.bytes(input.columns().length / 2, 1);
-    source.run(run, input, batch -> {
-      held.add(batch);
-      rows[0] += batch.size();
-      run.reserve(rowBytes * batch.size());
-      if ((rows[0] - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
-        Batch all = Buffer.concatenate(held);
-        held.clear();
-        held.add(all.select(sort(run, all), (int) needed));
-        run.release(rowBytes * (rows[0] - needed));
-        rows[0] = needed;
-      }
-      return true;
-    });
+    source.run(
+        run,
+        input,
+        batch -> {
+          held.add(batch);
+          rows[0] += batch.size();
+          run.reserve(rowBytes * batch.size());
+          if ((rows[0] - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
+            Batch all = Buffer.concatenate(held);
+            held.clear();
+            held.add(all.select(sort(run, all), (int) needed));
+            run.release(rowBytes * (rows[0] - needed));
+            rows[0] = needed;
+          }
+          return true;
+        });
     boolean wanted = true;
     if (!held.isEmpty()) {
       Batch all = Buffer.concatenate(held);

@@ -1,6 +1,7 @@
 package dev.hindsight.engine;
 
 import java.util.Arrays;
+
 /** Collects the row pairs of a join, and turns them into a batch whenever there are enough. */
 final class Pairs {
   /** Adds the right side's columns to the selected left rows. */

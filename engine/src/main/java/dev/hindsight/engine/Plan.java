@@ -3,9 +3,10 @@ package dev.hindsight.engine;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
+
 /** A physical plan. All but {@link External} can be sent to a replica. */
 public sealed interface Plan {
   /**
@@ -14,7 +15,13 @@ public sealed interface Plan {
    * @param graph null for the default graph
    * @param firstOnly whether one match for each input row is enough
    */
-  record Match(Operand subject, Operand predicate, Operand object, @Nullable Operand graph, boolean firstOnly) implements Plan {}
+  record Match(
+      Operand subject,
+      Operand predicate,
+      Operand object,
+      @Nullable Operand graph,
+      boolean firstOnly)
+      implements Plan {}
 
   /** Stages, each feeding the next. */
   record Sequence(List<Stage> stages) implements Plan {}
@@ -42,12 +49,16 @@ public sealed interface Plan {
   record Minus(Plan right, int[] slots) implements Plan {}
 
   /** Binds {@code end} to each term that repeating a step reaches from a bound {@code start}. */
-  record Closure(int start, int end, Plan step, int from, int to, boolean reflexive, boolean transitive) implements Plan {}
+  record Closure(
+      int start, int end, Plan step, int from, int to, boolean reflexive, boolean transitive)
+      implements Plan {}
 
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
   record ForEach(int slot, int parameter, Plan body) implements Plan {}
 
-  /** This and the next three see all solutions of their input, so they run once: on the unit batch. */
+  /**
+   * This and the next three see all solutions of their input, so they run once: on the unit batch.
+   */
   record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}
 
   /** Sorts. Rows after the first {@code needed} may be left out. */

@@ -1,13 +1,14 @@
 package dev.hindsight.engine;
 
-import dev.hindsight.algebra.AlgebraCodec;
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.AlgebraCodec;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.algebra.Expression;
 import java.util.List;
-import dev.hindsight.algebra.Operand;
 import java.util.function.Supplier;
+
 /** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
 public final class PlanCodec {
   private static final int MAX_DEPTH = 500;
@@ -17,26 +18,49 @@ public final class PlanCodec {
   public static Encoder write(Encoder out, Plan plan) {
     return switch (plan) {
       case Plan.Match(var subject, var predicate, var object, var graph, var firstOnly) ->
-          out.number(0).list(graph == null ? List.of(subject, predicate, object) : List.of(subject, predicate, object, graph), AlgebraCodec::writeOperand).bool(firstOnly);
+          out.number(0)
+              .list(
+                  graph == null
+                      ? List.of(subject, predicate, object)
+                      : List.of(subject, predicate, object, graph),
+                  AlgebraCodec::writeOperand)
+              .bool(firstOnly);
       case Plan.Sequence(var stages) ->
-          out.number(1).list(stages, (_, stage) -> write(out, stage.plan()).signed(stage.item()).ints(stage.dead()));
+          out.number(1)
+              .list(
+                  stages,
+                  (_, stage) -> write(out, stage.plan()).signed(stage.item()).ints(stage.dead()));
       case Plan.Filter(var condition) -> expression(out.number(2), condition);
       case Plan.Bind(var slot, var value) -> expression(out.number(3).number(slot), value);
       case Plan.LeftJoin(var right, var origin) -> write(out.number(4), right).number(origin);
-      case Plan.Exists(var pattern, var origin, var mark) -> write(out.number(5), pattern).number(origin).number(mark);
+      case Plan.Exists(var pattern, var origin, var mark) ->
+          write(out.number(5), pattern).number(origin).number(mark);
       case Plan.Union(var branches) -> out.number(6).list(branches, PlanCodec::write);
-      case Plan.Values(var slots, var rows) -> out.number(7).ints(slots).list(rows, (_, row) -> out.list(row, AlgebraCodec::writeOperand));
+      case Plan.Values(var slots, var rows) ->
+          out.number(7)
+              .ints(slots)
+              .list(rows, (_, row) -> out.list(row, AlgebraCodec::writeOperand));
       case Plan.HashJoin(var right, var slots) -> write(out.number(8), right).ints(slots);
       case Plan.Minus(var right, var slots) -> write(out.number(9), right).ints(slots);
       case Plan.Closure closure ->
-          write(out.number(10).number(closure.start()).number(closure.end()), closure.step()).number(closure.from()).number(closure.to()).bool(closure.reflexive()).bool(closure.transitive());
-      case Plan.ForEach(var slot, var parameter, var body) -> write(out.number(11).number(slot).number(parameter), body);
-      case Plan.Group(var input, var keys, var aggregates) -> write(out.number(12), input).ints(keys).list(aggregates, AlgebraCodec::writeAggregate);
+          write(out.number(10).number(closure.start()).number(closure.end()), closure.step())
+              .number(closure.from())
+              .number(closure.to())
+              .bool(closure.reflexive())
+              .bool(closure.transitive());
+      case Plan.ForEach(var slot, var parameter, var body) ->
+          write(out.number(11).number(slot).number(parameter), body);
+      case Plan.Group(var input, var keys, var aggregates) ->
+          write(out.number(12), input).ints(keys).list(aggregates, AlgebraCodec::writeAggregate);
       case Plan.Order(var input, var keys, var needed) ->
-          write(out.number(13), input).list(keys, (_, key) -> expression(out, key.value()).bool(key.descending())).number(needed);
+          write(out.number(13), input)
+              .list(keys, (_, key) -> expression(out, key.value()).bool(key.descending()))
+              .number(needed);
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
-      case Plan.Window(var input, var offset, var limit) -> write(out.number(15), input).number(offset).number(limit);
-      case Plan.External _ -> throw new IllegalArgumentException("only a gateway can run this plan");
+      case Plan.Window(var input, var offset, var limit) ->
+          write(out.number(15), input).number(offset).number(limit);
+      case Plan.External _ ->
+          throw new IllegalArgumentException("only a gateway can run this plan");
     };
   }
 
@@ -51,7 +75,12 @@ public final class PlanCodec {
     Supplier<Plan> child = () -> read(in, depth + 1);
     return switch (in.natural()) {
       case 0 -> match(in.list(AlgebraCodec::readOperand), in.bool());
-      case 1 -> new Plan.Sequence(in.list(_ -> new Plan.Stage(child.get(), (int) in.signed(), in.ints(), Integer.MAX_VALUE)));
+      case 1 ->
+          new Plan.Sequence(
+              in.list(
+                  _ ->
+                      new Plan.Stage(
+                          child.get(), (int) in.signed(), in.ints(), Integer.MAX_VALUE)));
       case 2 -> new Plan.Filter(AlgebraCodec.readExpression(in));
       case 3 -> new Plan.Bind(in.natural(), AlgebraCodec.readExpression(in));
       case 4 -> new Plan.LeftJoin(child.get(), in.natural());
@@ -60,10 +89,22 @@ public final class PlanCodec {
       case 7 -> new Plan.Values(in.ints(), in.list(_ -> in.list(AlgebraCodec::readOperand)));
       case 8 -> new Plan.HashJoin(child.get(), in.ints());
       case 9 -> new Plan.Minus(child.get(), in.ints());
-      case 10 -> new Plan.Closure(in.natural(), in.natural(), child.get(), in.natural(), in.natural(), in.bool(), in.bool());
+      case 10 ->
+          new Plan.Closure(
+              in.natural(),
+              in.natural(),
+              child.get(),
+              in.natural(),
+              in.natural(),
+              in.bool(),
+              in.bool());
       case 11 -> new Plan.ForEach(in.natural(), in.natural(), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
-      case 13 -> new Plan.Order(child.get(), in.list(_ -> new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool())), in.number());
+      case 13 ->
+          new Plan.Order(
+              child.get(),
+              in.list(_ -> new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool())),
+              in.number());
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), in.number(), in.number());
       default -> throw Decoder.malformed("unknown kind of plan");
@@ -74,7 +115,12 @@ public final class PlanCodec {
     if (places.size() != 3 && places.size() != 4) {
       throw Decoder.malformed("a pattern has " + places.size() + " places");
     }
-    return new Plan.Match(places.get(0), places.get(1), places.get(2), places.size() == 4 ? places.get(3) : null, firstOnly);
+    return new Plan.Match(
+        places.get(0),
+        places.get(1),
+        places.get(2),
+        places.size() == 4 ? places.get(3) : null,
+        firstOnly);
   }
 
   private static Encoder expression(Encoder out, Expression expression) {

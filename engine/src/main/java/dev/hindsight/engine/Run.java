@@ -1,16 +1,17 @@
 package dev.hindsight.engine;
 
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import java.util.IdentityHashMap;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
-import dev.hindsight.functions.Scope;
-import java.util.function.Supplier;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Scope;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The state of one execution of a plan: its terms, parameters, counters and limits. */
 public abstract class Run implements Scope {
   /** Rows or index entries between looks at the clock. */
@@ -29,7 +30,8 @@ public abstract class Run implements Scope {
   private long effort;
   private long reservedBytes;
 
-  protected Run(Term[] parameters, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+  protected Run(
+      Term[] parameters, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
     this.parameters = parameters;
     this.nowMillis = nowMillis;
     this.batchRows = batchRows;
@@ -157,7 +159,9 @@ public abstract class Run implements Scope {
   public void reserve(long bytes) {
     reservedBytes += bytes;
     if (bytesHeld() > memoryLimitBytes) {
-      throw new HindsightException(ErrorCode.MEMORY_LIMIT, "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
+      throw new HindsightException(
+          ErrorCode.MEMORY_LIMIT,
+          "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
     }
   }
 

@@ -1,8 +1,9 @@
 package dev.hindsight.engine;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** Runs stages one into the next, and counts the rows around each for the predictor. */
 final class SequenceOperator implements Operator {
   private final Plan.Stage[] stages;
@@ -13,9 +14,15 @@ final class SequenceOperator implements Operator {
 
   SequenceOperator(List<Plan.Stage> list) {
     stages = list.toArray(Plan.Stage[]::new);
-    operators = list.stream().map(stage -> Operators.compile(stage.plan())).toArray(Operator[]::new);
+    operators =
+        list.stream().map(stage -> Operators.compile(stage.plan())).toArray(Operator[]::new);
     followers = new int[stages.length][];
-    Arrays.setAll(followers, at -> IntStream.range(at + 1, list.size()).filter(later -> list.get(later).anchor() == at).toArray());
+    Arrays.setAll(
+        followers,
+        at ->
+            IntStream.range(at + 1, list.size())
+                .filter(later -> list.get(later).anchor() == at)
+                .toArray());
   }
 
   @Override
@@ -38,11 +45,15 @@ final class SequenceOperator implements Operator {
     Plan.Stage stage = stages[at];
     prefetchFollowers(at, run, input);
     run.count(stage.item(), input.size(), 0);
-    return operators[at].run(run, input, output -> {
-      run.count(stage.item(), 0, output.size());
-      run.passed(output.size());
-      return runFrom(at + 1, run, stage.dead().length == 0 ? output : output.without(stage.dead()), sink);
-    });
+    return operators[at].run(
+        run,
+        input,
+        output -> {
+          run.count(stage.item(), 0, output.size());
+          run.passed(output.size());
+          return runFrom(
+              at + 1, run, stage.dead().length == 0 ? output : output.without(stage.dead()), sink);
+        });
   }
 
   private void prefetchFollowers(int at, Run run, Batch input) {

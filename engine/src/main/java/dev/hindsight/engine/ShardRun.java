@@ -1,15 +1,17 @@
 package dev.hindsight.engine;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Dataset;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
-import static java.util.Objects.requireNonNull;
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A run inside one shard, where {@link Plan.Match} can read. Its ids are the shard's own. */
 public abstract class ShardRun extends Run implements Terms {
   private static final int PROBE_EFFORT = 8;
@@ -26,7 +28,8 @@ public abstract class ShardRun extends Run implements Terms {
   private long probes;
   private long entries;
 
-  protected ShardRun(ShardView view, Term[] parameters, Dataset dataset, long nowMillis, int items) {
+  protected ShardRun(
+      ShardView view, Term[] parameters, Dataset dataset, long nowMillis, int items) {
     super(parameters, nowMillis, items, BATCH_ROWS, MEMORY_LIMIT_BYTES);
     this.view = view;
     defaultGraphs = present(view, dataset.defaultGraphs());
@@ -108,6 +111,13 @@ public abstract class ShardRun extends Run implements Terms {
   }
 
   private static int @Nullable [] present(ShardView view, @Nullable List<Term> graphs) {
-    return graphs == null ? null : graphs.stream().mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length)).filter(id -> id != ShardView.ANY).sorted().distinct().toArray();
+    return graphs == null
+        ? null
+        : graphs.stream()
+            .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
+            .filter(id -> id != ShardView.ANY)
+            .sorted()
+            .distinct()
+            .toArray();
   }
 }

@@ -1,9 +1,12 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.core.Terms;
-/** Solutions held in memory, to be joined to batches. Either side may leave a shared slot unbound. */
+
+/**
+ * Solutions held in memory, to be joined to batches. Either side may leave a shared slot unbound.
+ */
 public final class Table {
   private final int[] slots;
   private final int[][] columns;

@@ -1,6 +1,7 @@
 package dev.hindsight.engine;
 
 import java.util.Arrays;
+
 /** Distinct tuples of ints, numbered from 0 in the order that they came. */
 public final class TupleSet {
   private final int[][] columns;

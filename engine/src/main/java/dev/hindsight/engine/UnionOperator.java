@@ -1,6 +1,7 @@
 package dev.hindsight.engine;
 
 import java.util.List;
+
 /** UNION. The first requests of all branches leave together. */
 record UnionOperator(List<Operator> branches) implements Operator {
   @Override

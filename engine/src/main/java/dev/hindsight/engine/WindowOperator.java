@@ -9,12 +9,15 @@ record WindowOperator(Operator source, long offset, long limit) implements Opera
     }
     long[] seen = {0};
     boolean[] wanted = {true};
-    source.run(run, input, batch -> {
-      long first = seen[0] - offset;
-      seen[0] += batch.size();
-      wanted[0] = batch.where(row -> first + row >= 0 && first + row < limit).pushTo(sink);
-      return wanted[0] && seen[0] - offset < limit;
-    });
+    source.run(
+        run,
+        input,
+        batch -> {
+          long first = seen[0] - offset;
+          seen[0] += batch.size();
+          wanted[0] = batch.where(row -> first + row >= 0 && first + row < limit).pushTo(sink);
+          return wanted[0] && seen[0] - offset < limit;
+        });
     return wanted[0];
   }
 

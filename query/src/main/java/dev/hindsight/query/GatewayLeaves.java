@@ -1,15 +1,16 @@
 package dev.hindsight.query;
 
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.engine.Batch;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Batch;
 import dev.hindsight.engine.HashJoinOperator;
+import dev.hindsight.engine.Operator;
 import dev.hindsight.query.plan.Leaves;
 import java.util.List;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.core.Quad;
 import java.util.stream.Stream;
-import dev.hindsight.core.Term;
+
 /** Makes the operators that reach beyond the gateway. */
 record GatewayLeaves(Catalog catalog) implements Leaves {
   @Override
@@ -19,15 +20,22 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
 
   @Override
   public Operator overlay(Dispatch stored, boolean named, int originSlot) {
-    return new OverlayOperator(new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);
+    return new OverlayOperator(
+        new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);
   }
 
   @Override
   public Operator graphNames(int slot) {
-    return new HashJoinOperator((run, unit, sink) -> {
-      int[] names = candidates(((QueryRun) run).query()).distinct().mapToInt(run.terms()::intern).toArray();
-      return new Batch(unit.with(slot, names).columns(), names.length).pushTo(sink);
-    }, new int[] {slot});
+    return new HashJoinOperator(
+        (run, unit, sink) -> {
+          int[] names =
+              candidates(((QueryRun) run).query())
+                  .distinct()
+                  .mapToInt(run.terms()::intern)
+                  .toArray();
+          return new Batch(unit.with(slot, names).columns(), names.length).pushTo(sink);
+        },
+        new int[] {slot});
   }
 
   @Override
@@ -41,6 +49,8 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
       return named.stream();
     }
     Transaction transaction = query.transaction();
-    return Stream.concat(query.catalog().graphs().keySet().stream(), transaction == null ? Stream.empty() : transaction.inserted().stream().map(Quad::graph));
+    return Stream.concat(
+        query.catalog().graphs().keySet().stream(),
+        transaction == null ? Stream.empty() : transaction.inserted().stream().map(Quad::graph));
   }
 }

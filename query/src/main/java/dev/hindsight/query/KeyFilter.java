@@ -1,16 +1,19 @@
 package dev.hindsight.query;
 
-import java.util.Arrays;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
 /**
  * A Bloom filter of term hashes that one thread can add to while others read. A key sets five bits
  * in each of two neighbouring words, so a look-up touches memory once.
  */
 final class KeyFilter {
-  /** About one absent key in 2,000 passes. A request carries many keys, and any one lets it through. */
+  /**
+   * About one absent key in 2,000 passes. A request carries many keys, and any one lets it through.
+   */
   static final int BITS_PER_KEY = 24;
 
   static final int MAX_WORDS = 1 << 22;
@@ -68,6 +71,10 @@ final class KeyFilter {
   }
 
   private static long mask(long bits) {
-    return 1L << bits | 1L << (bits >>> 6) | 1L << (bits >>> 12) | 1L << (bits >>> 18) | 1L << (bits >>> 24);
+    return 1L << bits
+        | 1L << (bits >>> 6)
+        | 1L << (bits >>> 12)
+        | 1L << (bits >>> 18)
+        | 1L << (bits >>> 24);
   }
 }

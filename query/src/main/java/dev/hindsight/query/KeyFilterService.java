@@ -1,21 +1,21 @@
 package dev.hindsight.query;
 
 import dev.hindsight.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import java.util.concurrent.Executor;
-import dev.hindsight.wire.Fiber;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.KeyHashes;
-import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
-import dev.hindsight.core.Term;
-import java.util.concurrent.TimeUnit;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
 /** A replica's side of {@link KeyFilters}: builds them, one at a time and off its event loops. */
 public final class KeyFilterService {
   private static final int MAX_QUEUED = 64;
@@ -23,30 +23,48 @@ public final class KeyFilterService {
   private KeyFilterService() {}
 
   public static void start(Network network, ShardViews shards) {
-    Executor builder = new ThreadPoolExecutor(0, 1, 5, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED), Thread.ofPlatform().daemon().name("key-filters").factory());
-    network.serve(Service.KEY_FILTER, request -> {
-      Decoder in = new Decoder(request);
-      int shard = in.natural();
-      long version = in.number();
-      long lastCommit = in.number();
-      Term predicate = in.term();
-      boolean subjects = in.bool();
-      int words = in.below(KeyFilter.MAX_WORDS + 1);
-      return CompletableFuture.supplyAsync(() -> {
-        KeyFilter filter = new KeyFilter(words);
-        try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
-          if (subjects) {
-            KeyHashes.ofSubjects(view, predicate, filter::add);
-          } else {
-            KeyHashes.ofObjects(view, predicate, filter::add);
-          }
-        }
-        return filter.toBytes();
-      }, builder);
-    });
+    Executor builder =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED),
+            Thread.ofPlatform().daemon().name("key-filters").factory());
+    network.serve(
+        Service.KEY_FILTER,
+        request -> {
+          Decoder in = new Decoder(request);
+          int shard = in.natural();
+          long version = in.number();
+          long lastCommit = in.number();
+          Term predicate = in.term();
+          boolean subjects = in.bool();
+          int words = in.below(KeyFilter.MAX_WORDS + 1);
+          return CompletableFuture.supplyAsync(
+              () -> {
+                KeyFilter filter = new KeyFilter(words);
+                try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
+                  if (subjects) {
+                    KeyHashes.ofSubjects(view, predicate, filter::add);
+                  } else {
+                    KeyHashes.ofObjects(view, predicate, filter::add);
+                  }
+                }
+                return filter.toBytes();
+              },
+              builder);
+        });
   }
 
   static byte[] request(Catalog catalog, int shard, Term predicate, boolean subjects, int words) {
-    return new Encoder().number(shard).number(catalog.version()).number(catalog.lastCommit(shard)).term(predicate).bool(subjects).number(words).toBytes();
+    return new Encoder()
+        .number(shard)
+        .number(catalog.version())
+        .number(catalog.lastCommit(shard))
+        .term(predicate)
+        .bool(subjects)
+        .number(words)
+        .toBytes();
   }
 }

@@ -1,22 +1,24 @@
 package dev.hindsight.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
-import java.util.List;
-import java.util.Map;
-import dev.hindsight.wire.Network;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.wire.Service;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Term;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import static java.util.Objects.requireNonNull;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Filters of the subjects or objects that a shard has for a predicate, fetched where requests have
  * kept coming back empty. History decides which to hold; what they prove does not rest on it.
@@ -46,7 +48,9 @@ public final class KeyFilters {
     final long capacity;
     long added;
 
-    /** The first version for which it is a superset. It stays at the maximum until it has arrived. */
+    /**
+     * The first version for which it is a superset. It stays at the maximum until it has arrived.
+     */
     volatile long since = Long.MAX_VALUE;
 
     Held(long capacity) {
@@ -124,7 +128,10 @@ public final class KeyFilters {
       return;
     }
     int shards = catalog.layout().shards().size();
-    Place place = byPredicate.computeIfAbsent(predicate, _ -> new Places(new Place(shards), new Place(shards))).of(subjects);
+    Place place =
+        byPredicate
+            .computeIfAbsent(predicate, _ -> new Places(new Place(shards), new Place(shards)))
+            .of(subjects);
     if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
       return;
     }
@@ -132,7 +139,10 @@ public final class KeyFilters {
     if (waste % WASTE_THRESHOLD == 0) {
       Counts counts = catalog.counts(shard.store(), predicate);
       int siblings = catalog.layout().shardsOf(shard.store()).size();
-      long keys = subjects ? counts.subjects().distinct() / siblings : Math.min(counts.objects().distinct(), counts.triples() / siblings);
+      long keys =
+          subjects
+              ? counts.subjects().distinct() / siblings
+              : Math.min(counts.objects().distinct(), counts.triples() / siblings);
       if (waste > keys / KEYS_PER_WASTED_REQUEST) {
         place.waste.set(shard.id(), 0);
         fetch(predicate, subjects, shard, keys + keys / 8 + 256);
@@ -155,15 +165,21 @@ public final class KeyFilters {
     place.filters.set(shard.id(), held);
     bytes += 8L * words;
     String node = shard.voters().get(ThreadLocalRandom.current().nextInt(shard.voters().size()));
-    network.call(node, Service.KEY_FILTER, KeyFilterService.request(catalog, shard.id(), predicate, subjects, words), FETCH_MILLIS)
+    network
+        .call(
+            node,
+            Service.KEY_FILTER,
+            KeyFilterService.request(catalog, shard.id(), predicate, subjects, words),
+            FETCH_MILLIS)
         .thenAccept(held.filter::addAll)
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            held.since = catalog.version();
-          } else {
-            drop(place, shard.id(), held);
-          }
-        });
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                held.since = catalog.version();
+              } else {
+                drop(place, shard.id(), held);
+              }
+            });
   }
 
   private void absorb(Places places, CommitRecord.Effect effect, Layout layout) {
@@ -171,7 +187,10 @@ public final class KeyFilters {
     if (keys == null) {
       for (Shard shard : layout.shardsOf(effect.store())) {
         for (Place place : List.of(places.subjects, places.objects)) {
-          drop(place, shard.id(), shard.id() < place.filters.length() ? place.filters.get(shard.id()) : null);
+          drop(
+              place,
+              shard.id(),
+              shard.id() < place.filters.length() ? place.filters.get(shard.id()) : null);
         }
       }
       return;

@@ -1,22 +1,32 @@
 package dev.hindsight.query;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.query.plan.Choices;
-import java.util.HexFormat;
-import java.util.List;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.Operators;
+import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.query.plan.Sources;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
-import dev.hindsight.catalog.Summary;
-/** A plan ready to run. Keep it: it compiles itself again when the stores' summaries or layout change. */
+
+/**
+ * A plan ready to run. Keep it: it compiles itself again when the stores' summaries or layout
+ * change.
+ */
 public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
 
   /** The operators for one state of the catalog and one set of readable stores. */
-  record Compiled(Summary summary, long layoutEpoch, long stores, PlanBuilder.Mode mode, Operator operator, int slots) {}
+  record Compiled(
+      Summary summary,
+      long layoutEpoch,
+      long stores,
+      PlanBuilder.Mode mode,
+      Operator operator,
+      int slots) {}
 
   private final Outline outline;
   private final Choices choices;
@@ -51,15 +61,26 @@ public final class PreparedPlan {
     List<Compiled> known = variants;
     long epoch = catalog.layout().epoch();
     for (Compiled variant : known) {
-      if (variant.summary == catalog.summary() && variant.layoutEpoch == epoch && variant.stores == stores && variant.mode == mode) {
+      if (variant.summary == catalog.summary()
+          && variant.layoutEpoch == epoch
+          && variant.stores == stores
+          && variant.mode == mode) {
         return variant;
       }
     }
     // An update must hear of every key that it depends on, so there no pattern rules out another's.
     Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS);
-    PlanBuilder.Built built = PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
-    Compiled fresh = new Compiled(catalog.summary(), epoch, stores, mode, Operators.compile(built.plan()), built.slots());
-    variants = Stream.concat(Stream.of(fresh), known.stream().filter(variant -> variant.stores != stores || variant.mode != mode)).limit(MAX_VARIANTS).toList();
+    PlanBuilder.Built built =
+        PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+    Compiled fresh =
+        new Compiled(
+            catalog.summary(), epoch, stores, mode, Operators.compile(built.plan()), built.slots());
+    variants =
+        Stream.concat(
+                Stream.of(fresh),
+                known.stream().filter(variant -> variant.stores != stores || variant.mode != mode))
+            .limit(MAX_VARIANTS)
+            .toList();
     return fresh;
   }
 }

@@ -1,12 +1,13 @@
 package dev.hindsight.query;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.hindsight.core.ErrorCode;
-import java.util.Map;
-import dev.hindsight.wire.Network;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.wire.Network;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
+
 /** Runs plans. One engine serves all threads of a gateway. */
 public final class QueryEngine {
   /** Runs that a replica's loss cuts short start again, this often at most. */
@@ -21,7 +22,12 @@ public final class QueryEngine {
    * @param totalBytes the memory that all queries may hold together
    */
   public record Limits(int batchRows, int pageRows, long queryBytes, long totalBytes) {
-    public static final Limits DEFAULT = new Limits(8192, 32_768, Runtime.getRuntime().maxMemory() / 4, Runtime.getRuntime().maxMemory() / 3);
+    public static final Limits DEFAULT =
+        new Limits(
+            8192,
+            32_768,
+            Runtime.getRuntime().maxMemory() / 4,
+            Runtime.getRuntime().maxMemory() / 3);
   }
 
   private final Federation federation;
@@ -31,7 +37,14 @@ public final class QueryEngine {
   }
 
   public QueryEngine(Network network, Endpoints endpoints, Limits limits) {
-    federation = new Federation(network, endpoints, limits, new Replicas(network.self()), new KeyFilters(network), new AtomicLong());
+    federation =
+        new Federation(
+            network,
+            endpoints,
+            limits,
+            new Replicas(network.self()),
+            new KeyFilters(network),
+            new AtomicLong());
   }
 
   /** The key filters that history has called for. They stay unused until they hear of commits. */
@@ -50,12 +63,27 @@ public final class QueryEngine {
    * @param overrun asked when the work passes the budget. It returns a higher budget, or 0 to give
    *     up. A run whose rows have begun to leave cannot give up, and goes on to its end.
    */
-  public RunStats run(Query query, PreparedPlan plan, double budgetMicros, ToDoubleFunction<RunStats> overrun, ResultSink sink) {
+  public RunStats run(
+      Query query,
+      PreparedPlan plan,
+      double budgetMicros,
+      ToDoubleFunction<RunStats> overrun,
+      ResultSink sink) {
     Transaction transaction = query.transaction();
-    PlanBuilder.Mode mode = transaction == null ? PlanBuilder.Mode.FRAGMENTS : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
+    PlanBuilder.Mode mode =
+        transaction == null
+            ? PlanBuilder.Mode.FRAGMENTS
+            : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
     for (int attempt = 1; ; attempt++) {
       PreparedPlan.Compiled compiled = plan.compiled(query.catalog(), query.stores(), mode);
-      try (QueryRun run = new QueryRun(federation, query, plan.outline().items(), new QueryRun.Budget(budgetMicros, overrun), sink, attempt > 1)) {
+      try (QueryRun run =
+          new QueryRun(
+              federation,
+              query,
+              plan.outline().items(),
+              new QueryRun.Budget(budgetMicros, overrun),
+              sink,
+              attempt > 1)) {
         return run.execute(compiled, plan.outputs());
       } catch (ShardCall.CutShort failure) {
         if (attempt == MAX_ATTEMPTS || !sink.reset()) {

@@ -1,17 +1,18 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import dev.hindsight.engine.Batch;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.core.HindsightException;
-import java.util.List;
-import dev.hindsight.engine.fragment.Page;
-import dev.hindsight.engine.Run;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.TermTable;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Run;
+import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
+
 /** One attempt at a query in a gateway: its terms, its open calls, and the work done for it. */
 final class QueryRun extends Run implements AutoCloseable {
   /** How long a query holds its loop before others get a turn. */
@@ -52,8 +53,19 @@ final class QueryRun extends Run implements AutoCloseable {
   private long cells;
   private long remoteRows;
 
-  QueryRun(Federation federation, Query query, int items, Budget budget, ResultSink sink, boolean disturbed) {
-    super(query.parameters(), System.currentTimeMillis(), items, federation.limits().batchRows(), federation.limits().queryBytes());
+  QueryRun(
+      Federation federation,
+      Query query,
+      int items,
+      Budget budget,
+      ResultSink sink,
+      boolean disturbed) {
+    super(
+        query.parameters(),
+        System.currentTimeMillis(),
+        items,
+        federation.limits().batchRows(),
+        federation.limits().queryBytes());
     this.federation = federation;
     this.query = query;
     this.budget = budget;
@@ -65,12 +77,16 @@ final class QueryRun extends Run implements AutoCloseable {
   RunStats execute(PreparedPlan.Compiled plan, int[] outputs) {
     query.deadline().check();
     try {
-      plan.operator().run(this, Batch.unit(plan.slots()), batch -> {
-        resultRows += batch.size();
-        sink.rows(batch.columns(outputs), batch.size(), terms);
-        spend((long) batch.size() * outputs.length);
-        return true;
-      });
+      plan.operator()
+          .run(
+              this,
+              Batch.unit(plan.slots()),
+              batch -> {
+                resultRows += batch.size();
+                sink.rows(batch.columns(outputs), batch.size(), terms);
+                spend((long) batch.size() * outputs.length);
+                return true;
+              });
       return stats(true);
     } catch (GaveUp _) {
       return stats(false);
@@ -110,8 +126,10 @@ final class QueryRun extends Run implements AutoCloseable {
     long change = bytesHeld() - countedBytes;
     if (Math.abs(change) > SMALL_BYTES) {
       countedBytes += change;
-      if (federation.heldBytes().addAndGet(change) > federation.limits().totalBytes() && change > 0) {
-        throw new HindsightException(ErrorCode.OVERLOADED, "other large queries hold the gateway's memory");
+      if (federation.heldBytes().addAndGet(change) > federation.limits().totalBytes()
+          && change > 0) {
+        throw new HindsightException(
+            ErrorCode.OVERLOADED, "other large queries hold the gateway's memory");
       }
     }
   }
@@ -178,7 +196,14 @@ final class QueryRun extends Run implements AutoCloseable {
   }
 
   private RunStats stats(boolean finished) {
-    return new RunStats(finished ? rowsIn() : rowsIn().clone(), finished ? rowsOut() : rowsOut().clone(), work(), stores, resultRows, finished, disturbed);
+    return new RunStats(
+        finished ? rowsIn() : rowsIn().clone(),
+        finished ? rowsOut() : rowsOut().clone(),
+        work(),
+        stores,
+        resultRows,
+        finished,
+        disturbed);
   }
 
   @Override

@@ -1,35 +1,36 @@
 package dev.hindsight.query;
 
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Plan;
+import dev.hindsight.engine.Run;
+import dev.hindsight.engine.Sink;
+import dev.hindsight.engine.Table;
+import dev.hindsight.engine.TupleSet;
+import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.query.plan.Leaves;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.hindsight.engine.Batch;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.algebra.Dataset;
 import java.util.Deque;
-import dev.hindsight.core.Encoder;
-import dev.hindsight.engine.fragment.Fragment;
-import java.util.stream.IntStream;
-import dev.hindsight.query.plan.Leaves;
 import java.util.List;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.fragment.Page;
-import dev.hindsight.engine.Plan;
-import dev.hindsight.engine.fragment.Requests;
-import dev.hindsight.engine.Run;
-import dev.hindsight.catalog.Shard;
-import dev.hindsight.engine.Sink;
-import dev.hindsight.core.Slice;
-import dev.hindsight.engine.Table;
-import dev.hindsight.core.Terms;
-import dev.hindsight.engine.TupleSet;
+import java.util.stream.IntStream;
+
 /**
  * Joins batches to a fragment that stores run.
  *
  * <p>Each distinct key is sent once, to the shards that may match it, and what comes back is
  * remembered for later batches. An answer too long to remember is joined page by page instead.
- * Either way a triple that several stores hold counts once: in memory by comparing rows, and page by
- * page by asking the stores before it whether they hold the row too.
+ * Either way a triple that several stores hold counts once: in memory by comparing rows, and page
+ * by page by asking the stores before it whether they hold the row too.
  */
 final class RemoteOperator implements Operator {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -67,7 +68,9 @@ final class RemoteOperator implements Operator {
     fragment = dispatch.fragment();
     fragmentBytes = fragment.toBytes();
     router = new Router(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
-    tableSlots = IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs())).toArray();
+    tableSlots =
+        IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs()))
+            .toArray();
   }
 
   @Override
@@ -113,7 +116,9 @@ final class RemoteOperator implements Operator {
 
   private Memory memory(Run run) {
     Memory memory = run.local(this, Memory::new);
-    if (memory.pending.isEmpty() && memory.rows.size() + memory.keys.size() > 8 * run.batchRows() && fragment.keys().length > 0) {
+    if (memory.pending.isEmpty()
+        && memory.rows.size() + memory.keys.size() > 8 * run.batchRows()
+        && fragment.keys().length > 0) {
       forget(run, memory);
       return run.local(this, Memory::new);
     }
@@ -135,9 +140,15 @@ final class RemoteOperator implements Operator {
     }
     if (memory.keys.size() > first) {
       memory.unreadKeys += memory.keys.size() - first;
-      Dataset dataset = defaultAsNamed ? new Dataset(null, run.query().dataset().defaultGraphs()) : run.query().dataset();
+      Dataset dataset =
+          defaultAsNamed
+              ? new Dataset(null, run.query().dataset().defaultGraphs())
+              : run.query().dataset();
       List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset);
-      boolean overlaps = !fragment.distinct() && targets.size() > 1 && targets.getFirst().shard.store() != targets.getLast().shard.store();
+      boolean overlaps =
+          !fragment.distinct()
+              && targets.size() > 1
+              && targets.getFirst().shard.store() != targets.getLast().shard.store();
       for (Router.Target target : targets) {
         send(run, memory, target, dataset, overlaps);
       }
@@ -145,7 +156,8 @@ final class RemoteOperator implements Operator {
     return numbers;
   }
 
-  private void send(QueryRun run, Memory memory, Router.Target target, Dataset dataset, boolean overlaps) {
+  private void send(
+      QueryRun run, Memory memory, Router.Target target, Dataset dataset, boolean overlaps) {
     Catalog catalog = run.query().catalog();
     Shard shard = target.shard;
     int width = fragment.keys().length;
@@ -166,14 +178,28 @@ final class RemoteOperator implements Operator {
         part.add(target.keys[next] + 1);
       }
       Encoder head = new Encoder(fragmentBytes.length + 192);
-      Requests.open(head, shard.id(), catalog.version(), catalog.lastCommit(shard.id()), firstPageRows(run), run.query().deadline().remainingMillis(), fragment, fragmentBytes, dataset, run);
+      Requests.open(
+          head,
+          shard.id(),
+          catalog.version(),
+          catalog.lastCommit(shard.id()),
+          firstPageRows(run),
+          run.query().deadline().remainingMillis(),
+          fragment,
+          fragmentBytes,
+          dataset,
+          run);
       byte[] request = head.number(part.count).followedBy(keys);
-      memory.pending.add(new Sent(new ShardCall(run, shard, request, (long) width * part.count), part, overlaps));
+      memory.pending.add(
+          new Sent(new ShardCall(run, shard, request, (long) width * part.count), part, overlaps));
     }
   }
 
   private int firstPageRows(QueryRun run) {
-    return (int) Math.min(run.federation().limits().pageRows(), Math.max(MIN_PAGE_ROWS, 4 * Math.min(dispatch.pageRows(), Integer.MAX_VALUE)));
+    return (int)
+        Math.min(
+            run.federation().limits().pageRows(),
+            Math.max(MIN_PAGE_ROWS, 4 * Math.min(dispatch.pageRows(), Integer.MAX_VALUE)));
   }
 
   private Page nextPage(QueryRun run, Sent sent, int rows) {
@@ -227,7 +253,8 @@ final class RemoteOperator implements Operator {
     run.reserve(bytes);
   }
 
-  private boolean stream(QueryRun run, Memory memory, List<List<Page>> firstPages, Batch keyed, Sink sink) {
+  private boolean stream(
+      QueryRun run, Memory memory, List<List<Page>> firstPages, Batch keyed, Sink sink) {
     boolean wanted = memory.rows.join(run, keyed, sink);
     int maxRows = run.federation().limits().pageRows();
     RemoteOperator checker = null;
@@ -266,29 +293,57 @@ final class RemoteOperator implements Operator {
 
   /** The same fragment with whole rows as its keys, which so asks whether a store holds them. */
   private RemoteOperator checker(QueryRun run) {
-    int[] whole = IntStream.concat(Arrays.stream(fragment.keys()), Arrays.stream(fragment.outputs())).sorted().distinct().toArray();
-    Fragment check = new Fragment(fragment.plan(), fragment.slots(), fragment.items(), fragment.parameters(), whole, new int[0], true);
-    return new RemoteOperator(run.query().catalog(), new Leaves.Dispatch(check, dispatch.stores(), dispatch.route(), dispatch.keySlot(), Plan.Stage.UNCOUNTED, Long.MAX_VALUE, false), defaultAsNamed);
+    int[] whole =
+        IntStream.concat(Arrays.stream(fragment.keys()), Arrays.stream(fragment.outputs()))
+            .sorted()
+            .distinct()
+            .toArray();
+    Fragment check =
+        new Fragment(
+            fragment.plan(),
+            fragment.slots(),
+            fragment.items(),
+            fragment.parameters(),
+            whole,
+            new int[0],
+            true);
+    return new RemoteOperator(
+        run.query().catalog(),
+        new Leaves.Dispatch(
+            check,
+            dispatch.stores(),
+            dispatch.route(),
+            dispatch.keySlot(),
+            Plan.Stage.UNCOUNTED,
+            Long.MAX_VALUE,
+            false),
+        defaultAsNamed);
   }
 
   /** Those of another operator's rows that none of some stores holds. */
-  private Batch withoutHeld(QueryRun run, RemoteOperator source, TupleSet keys, Batch found, long stores) {
+  private Batch withoutHeld(
+      QueryRun run, RemoteOperator source, TupleSet keys, Batch found, long stores) {
     int origin = fragment.slots() - 1;
     int[][] columns = new int[fragment.slots()][];
     for (int i = 0; i < source.fragment.keys().length; i++) {
       int[] values = keys.column(i);
-      columns[source.fragment.keys()[i]] = IntStream.range(0, found.size()).map(row -> values[found.value(0, row) - 1]).toArray();
+      columns[source.fragment.keys()[i]] =
+          IntStream.range(0, found.size()).map(row -> values[found.value(0, row) - 1]).toArray();
     }
     for (int i = 1; i < source.tableSlots.length; i++) {
       columns[source.tableSlots[i]] = found.columns()[i];
     }
     boolean[] held = new boolean[found.size()];
-    join(run, new Batch(columns, found.size()).numbered(origin), stores, matches -> {
-      for (int row = 0; row < matches.size(); row++) {
-        held[matches.value(origin, row) - 1] = true;
-      }
-      return true;
-    });
+    join(
+        run,
+        new Batch(columns, found.size()).numbered(origin),
+        stores,
+        matches -> {
+          for (int row = 0; row < matches.size(); row++) {
+            held[matches.value(origin, row) - 1] = true;
+          }
+          return true;
+        });
     if (run.existing(this) instanceof Memory memory) {
       forget(run, memory);
     }

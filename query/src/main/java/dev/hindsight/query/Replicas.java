@@ -1,22 +1,23 @@
 package dev.hindsight.query;
 
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Collections;
 import java.util.HashMap;
-import dev.hindsight.catalog.Layout;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.catalog.Shard;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Picks the copy of a shard to ask, from what each event loop has just seen of the nodes. It knows
  * nothing of plans, and plans learn nothing from it, so a pause moves requests and no join order.
  *
  * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
- * another when its own is silent, has failed, or has a much longer queue. A mirror is used only when
- * no copy at home is well, and then only as fast as it answers.
+ * another when its own is silent, has failed, or has a much longer queue. A mirror is used only
+ * when no copy at home is well, and then only as fast as it answers.
  */
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
@@ -60,7 +61,9 @@ final class Replicas {
     long penalty(long now) {
       int waiting = inFlight.get();
       long silence = waiting == 0 ? 0 : now - heardNanos;
-      return waiting + (silence > SILENT_NANOS ? SILENT_PENALTY + silence : 0) + (now - failedNanos < FAILED_NANOS ? FAILED_PENALTY : 0);
+      return waiting
+          + (silence > SILENT_NANOS ? SILENT_PENALTY + silence : 0)
+          + (now - failedNanos < FAILED_NANOS ? FAILED_PENALTY : 0);
     }
   }
 
@@ -73,7 +76,8 @@ final class Replicas {
       for (int i = 0; i < nodes.length; i++) {
         long penalty = nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY);
         if (i >= home) {
-          penalty += nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
+          penalty +=
+              nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
         }
         if ((excluded >>> i & 1) == 0 && penalty < lowest) {
           best = i;
@@ -122,10 +126,19 @@ final class Replicas {
     private Copies order(Shard shard) {
       List<String> home = new ArrayList<>(shard.voters());
       List<String> mirrors = new ArrayList<>();
-      shard.followers().forEach(follower -> (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
+      shard
+          .followers()
+          .forEach(
+              follower ->
+                  (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
       Collections.rotate(home, preference + shard.id());
       Collections.rotate(mirrors, preference);
-      return new Copies(Stream.concat(home.stream(), mirrors.stream()).limit(Long.SIZE - 1).map(name -> nodes.computeIfAbsent(name, Node::new)).toArray(Node[]::new), home.size());
+      return new Copies(
+          Stream.concat(home.stream(), mirrors.stream())
+              .limit(Long.SIZE - 1)
+              .map(name -> nodes.computeIfAbsent(name, Node::new))
+              .toArray(Node[]::new),
+          home.size());
     }
   }
 

@@ -1,18 +1,20 @@
 package dev.hindsight.query;
 
 import dev.hindsight.core.Terms;
+
 /** Takes a query's solutions. Its methods may wait through {@link Fiber}, and may throw to stop. */
 public interface ResultSink {
   /** Drops everything, for trials. */
-  ResultSink DISCARD = new ResultSink() {
-    @Override
-    public void rows(int[][] columns, int count, Terms terms) {}
+  ResultSink DISCARD =
+      new ResultSink() {
+        @Override
+        public void rows(int[][] columns, int count, Terms terms) {}
 
-    @Override
-    public boolean reset() {
-      return true;
-    }
-  };
+        @Override
+        public boolean reset() {
+          return true;
+        }
+      };
 
   /** Names the plan, before its first rows. */
   default void plan(String id, PlanSource source) {}
@@ -25,8 +27,8 @@ public interface ResultSink {
   void rows(int[][] columns, int count, Terms terms);
 
   /**
-   * Forgets all rows so that the query can start again. If some have already left, it changes nothing
-   * and returns false.
+   * Forgets all rows so that the query can start again. If some have already left, it changes
+   * nothing and returns false.
    */
   boolean reset();
 }

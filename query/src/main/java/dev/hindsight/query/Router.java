@@ -1,26 +1,28 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.hindsight.catalog.Catalog;
-import java.util.Collection;
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Dataset;
-import java.util.stream.IntStream;
-import dev.hindsight.catalog.Layout;
-import java.util.List;
-import dev.hindsight.catalog.Namespaces;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.Slice;
 import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.TupleSet;
-import static java.util.Objects.requireNonNull;
+import dev.hindsight.query.plan.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which shards each key of a fragment goes to. It leaves one out only on proof: the subject
  * hashes elsewhere, the store has no term of that namespace there, or a key filter lacks the term.
@@ -64,7 +66,8 @@ final class Router {
     this.keySlots = keySlots;
     Summary summary = catalog.summary();
     Term fixed = pattern == null ? null : pattern.fixedPredicate();
-    Collection<Term> predicates = pattern == null ? List.of() : fixed == null ? summary.predicates() : List.of(fixed);
+    Collection<Term> predicates =
+        pattern == null ? List.of() : fixed == null ? summary.predicates() : List.of(fixed);
     for (int end = 0; end < 2; end++) {
       namespaces[end] = new Namespaces[catalog.layout().stores().size()];
       Arrays.fill(namespaces[end], Namespaces.NONE);
@@ -78,7 +81,10 @@ final class Router {
     }
   }
 
-  /** Routes the keys from {@code first} on, among some stores. Targets come in the order of their stores. */
+  /**
+   * Routes the keys from {@code first} on, among some stores. Targets come in the order of their
+   * stores.
+   */
   List<Target> route(QueryRun run, TupleSet keys, int first, long among, Dataset dataset) {
     Catalog catalog = run.query().catalog();
     Layout layout = catalog.layout();
@@ -86,16 +92,21 @@ final class Router {
     if (pattern == null) {
       List<Target> targets = new ArrayList<>(1);
       if (candidates != 0) {
-        Target target = new Target(layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst());
+        Target target =
+            new Target(layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst());
         IntStream.range(first, keys.size()).forEach(target::add);
         targets.add(target);
       }
       return targets;
     }
-    candidates &= homes(catalog, pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs());
+    candidates &=
+        homes(catalog, pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs());
     Place subjects = place(run, pattern.subject(), keys);
     Place objects = place(run, pattern.object(), keys);
-    Place predicates = pattern.fixedPredicate() == null ? place(run, pattern.predicate(), keys) : new Place(Terms.UNBOUND, null);
+    Place predicates =
+        pattern.fixedPredicate() == null
+            ? place(run, pattern.predicate(), keys)
+            : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
     KeyFilters.Probe subjectFilter = filter(run, subjects, true);
     KeyFilters.Probe objectFilter = filter(run, objects, false);
@@ -109,9 +120,18 @@ final class Router {
       int object = objects.id(key);
       int predicate = predicates.id(key);
       if (transaction != null) {
-        transaction.read(termOf(terms, subject), predicate == Terms.UNBOUND ? pattern.fixedPredicate() : terms.term(predicate), termOf(terms, object));
+        transaction.read(
+            termOf(terms, subject),
+            predicate == Terms.UNBOUND ? pattern.fixedPredicate() : terms.term(predicate),
+            termOf(terms, object));
       }
-      long mask = holding(holding(candidates, namespaces[0], terms, subject, slice), namespaces[1], terms, object, slice);
+      long mask =
+          holding(
+              holding(candidates, namespaces[0], terms, subject, slice),
+              namespaces[1],
+              terms,
+              object,
+              slice);
       if (predicate != Terms.UNBOUND) {
         mask &= catalog.summary().stores(terms.term(predicate));
       }
@@ -122,8 +142,13 @@ final class Router {
         int store = Long.numberOfTrailingZeros(mask);
         List<Shard> shards = layout.shardsOf(store);
         for (int i = 0; i < (subject == Terms.UNBOUND ? shards.size() : 1); i++) {
-          Shard shard = subject == Terms.UNBOUND ? shards.get(i) : layout.shardFor(store, terms.hash(subject));
-          if ((subject != Terms.UNBOUND && !subjectFilter.mayHold(shard.id(), terms.hash(subject))) || (object != Terms.UNBOUND && !objectFilter.mayHold(shard.id(), terms.hash(object)))) {
+          Shard shard =
+              subject == Terms.UNBOUND
+                  ? shards.get(i)
+                  : layout.shardFor(store, terms.hash(subject));
+          if ((subject != Terms.UNBOUND && !subjectFilter.mayHold(shard.id(), terms.hash(subject)))
+              || (object != Terms.UNBOUND
+                  && !objectFilter.mayHold(shard.id(), terms.hash(object)))) {
             continue;
           }
           if (byShard[shard.id()] == null) {
@@ -154,19 +179,26 @@ final class Router {
   private KeyFilters.Probe filter(QueryRun run, Place place, boolean subjects) {
     Term predicate = requireNonNull(pattern).fixedPredicate();
     boolean bound = place.column != null || place.constant != Terms.UNBOUND;
-    return predicate == null || !bound || run.query().baseline() ? KeyFilters.Probe.NONE : run.federation().filters().probe(predicate, subjects, run.query().catalog().version());
+    return predicate == null || !bound || run.query().baseline()
+        ? KeyFilters.Probe.NONE
+        : run.federation().filters().probe(predicate, subjects, run.query().catalog().version());
   }
 
   private boolean isBound(Operand operand) {
-    return !(operand instanceof Operand.Variable(int slot)) || Arrays.binarySearch(keySlots, slot) >= 0;
+    return !(operand instanceof Operand.Variable(int slot))
+        || Arrays.binarySearch(keySlots, slot) >= 0;
   }
 
   private Place place(QueryRun run, @Nullable Operand operand, TupleSet keys) {
-    int index = operand instanceof Operand.Variable(int slot) ? Arrays.binarySearch(keySlots, slot) : -1;
-    return new Place(operand == null ? Terms.UNBOUND : run.constant(operand), index < 0 ? null : keys.column(index));
+    int index =
+        operand instanceof Operand.Variable(int slot) ? Arrays.binarySearch(keySlots, slot) : -1;
+    return new Place(
+        operand == null ? Terms.UNBOUND : run.constant(operand),
+        index < 0 ? null : keys.column(index));
   }
 
-  private static long holding(long stores, Namespaces[] byStore, TermTable terms, int id, Slice slice) {
+  private static long holding(
+      long stores, Namespaces[] byStore, TermTable terms, int id, Slice slice) {
     if (id == Terms.UNBOUND || stores == 0) {
       return stores;
     }
@@ -182,7 +214,13 @@ final class Router {
   }
 
   private static long homes(Catalog catalog, @Nullable List<Term> graphs) {
-    return graphs == null ? -1L : graphs.stream().mapToInt(catalog::home).filter(store -> store >= 0).mapToLong(store -> 1L << store).reduce(0, (a, b) -> a | b);
+    return graphs == null
+        ? -1L
+        : graphs.stream()
+            .mapToInt(catalog::home)
+            .filter(store -> store >= 0)
+            .mapToLong(store -> 1L << store)
+            .reduce(0, (a, b) -> a | b);
   }
 
   private static @Nullable Term termOf(TermTable terms, int id) {

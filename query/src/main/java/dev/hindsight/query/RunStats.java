@@ -1,6 +1,7 @@
 package dev.hindsight.query;
 
 import dev.hindsight.query.plan.Work;
+
 /**
  * How a run went.
  *
@@ -11,4 +12,11 @@ import dev.hindsight.query.plan.Work;
  *     are lower bounds.
  * @param disturbed whether a replica stalled or failed, so that its latency says little
  */
-public record RunStats(long[] rowsIn, long[] rowsOut, Work work, long stores, long resultRows, boolean finished, boolean disturbed) {}
+public record RunStats(
+    long[] rowsIn,
+    long[] rowsOut,
+    Work work,
+    long stores,
+    long resultRows,
+    boolean finished,
+    boolean disturbed) {}

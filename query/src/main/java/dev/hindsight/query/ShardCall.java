@@ -1,23 +1,25 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.core.HindsightException;
-import java.util.List;
-import dev.hindsight.wire.Network;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.catalog.Shard;
-import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One fragment on one shard. It asks another copy when the first fails or is slow, and takes all its
- * rows from the one that answers first.
+ * One fragment on one shard. It asks another copy when the first fails or is slow, and takes all
+ * its rows from the one that answers first.
  */
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;
@@ -108,7 +110,8 @@ final class ShardCall {
       if (chosen == null && now - sentNanos >= HEDGE_NANOS) {
         run.disturbed();
         sentNanos = now;
-        if (Long.bitCount(tried) < copies.nodes().length && (view.takeHedge() || now - startNanos > OVERDUE_NANOS)) {
+        if (Long.bitCount(tried) < copies.nodes().length
+            && (view.takeHedge() || now - startNanos > OVERDUE_NANOS)) {
           askAnother(now);
           continue;
         }
@@ -126,12 +129,13 @@ final class ShardCall {
     cursor = 0;
     Network network = run.federation().network();
     for (Attempt attempt : attempts) {
-      attempt.reply.thenAccept(reply -> {
-        Page page = new Page(reply);
-        if (!page.isLast()) {
-          network.tell(attempt.node.name, Service.FRAGMENT, Requests.close(page.cursor()));
-        }
-      });
+      attempt.reply.thenAccept(
+          reply -> {
+            Page page = new Page(reply);
+            if (!page.isLast()) {
+              network.tell(attempt.node.name, Service.FRAGMENT, Requests.close(page.cursor()));
+            }
+          });
     }
     attempts.clear();
   }
@@ -176,7 +180,10 @@ final class ShardCall {
   }
 
   private String unreachable(HindsightException failure) {
-    return "store " + run.query().catalog().layout().store(shard.store()).name() + " is unreachable: " + failure.getMessage();
+    return "store "
+        + run.query().catalog().layout().store(shard.store()).name()
+        + " is unreachable: "
+        + failure.getMessage();
   }
 
   private boolean askAnother(long now) {
@@ -193,14 +200,18 @@ final class ShardCall {
     node.sent(now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     attempts.add(new Attempt(node, reply));
-    run.federation().network().call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS).whenComplete((bytes, failure) -> {
-      node.answered(failure == null || !isAboutTheCopy(HindsightException.of(failure)));
-      if (failure == null) {
-        reply.complete(bytes);
-      } else {
-        reply.completeExceptionally(failure);
-      }
-    });
+    run.federation()
+        .network()
+        .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
+        .whenComplete(
+            (bytes, failure) -> {
+              node.answered(failure == null || !isAboutTheCopy(HindsightException.of(failure)));
+              if (failure == null) {
+                reply.complete(bytes);
+              } else {
+                reply.completeExceptionally(failure);
+              }
+            });
   }
 
   private void waitForAny(long nanos) {
@@ -222,6 +233,7 @@ final class ShardCall {
 
   /** Whether another copy might do better. */
   private static boolean isAboutTheCopy(HindsightException failure) {
-    return failure.code() == ErrorCode.OVERLOADED || (failure.code().httpStatus() >= 500 && failure.code() != ErrorCode.DEADLINE);
+    return failure.code() == ErrorCode.OVERLOADED
+        || (failure.code().httpStatus() >= 500 && failure.code() != ErrorCode.DEADLINE);
   }
 }

@@ -1,19 +1,23 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import dev.hindsight.catalog.Namespaces;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.query.plan.Outline;
-import dev.hindsight.query.plan.Pattern;
-import dev.hindsight.query.plan.Sources;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.query.plan.Sources;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-/** Says why each pattern goes to the stores that it does. Stores that may not be read are never named. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says why each pattern goes to the stores that it does. Stores that may not be read are never
+ * named.
+ */
 final class SourceProofs {
   private SourceProofs() {}
 
@@ -30,10 +34,21 @@ final class SourceProofs {
       for (Store store : query.catalog().layout().stores()) {
         if ((query.stores() & store.mask()) != 0) {
           String proof = proof(query, pattern, store, sources.of(item));
-          (proof == null ? kept : skipped.computeIfAbsent(proof, _ -> new ArrayList<>())).add(store.name());
+          (proof == null ? kept : skipped.computeIfAbsent(proof, _ -> new ArrayList<>()))
+              .add(store.name());
         }
       }
-      patterns.add(new TreeMap<>(Map.of("item", item, "pattern", outline.describe(item), "kept", kept, "skipped", skipped)));
+      patterns.add(
+          new TreeMap<>(
+              Map.of(
+                  "item",
+                  item,
+                  "pattern",
+                  outline.describe(item),
+                  "kept",
+                  kept,
+                  "skipped",
+                  skipped)));
     }
     return patterns;
   }

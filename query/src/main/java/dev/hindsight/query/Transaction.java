@@ -1,9 +1,10 @@
 package dev.hindsight.query;
 
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
 /** An update in progress: what its earlier operations changed, and what it has read. */
 public interface Transaction {
   /** Whether earlier operations changed anything. */

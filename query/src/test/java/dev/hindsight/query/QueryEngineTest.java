@@ -1,25 +1,27 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import dev.hindsight.core.ErrorCode;
-import java.util.HashSet;
-import dev.hindsight.core.HindsightException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import dev.hindsight.sparql.Queries;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class QueryEngineTest {
   private static final String PREFIX = "PREFIX : <urn:x:> ";
 
@@ -79,13 +81,20 @@ class QueryEngineTest {
   void aLongOverlappingResultStreamsInLittleMemory() {
     insert(0, numbered(0, 30_000));
     insert(2, numbered(20_000, 50_000));
-    QueryEngine small = new QueryEngine(stores, Endpoints.NONE, new QueryEngine.Limits(256, 512, 1 << 20, 1 << 20));
+    QueryEngine small =
+        new QueryEngine(stores, Endpoints.NONE, new QueryEngine.Limits(256, 512, 1 << 20, 1 << 20));
 
-    List<List<Term>> rows = stores.select(small, PREFIX + "SELECT * { ?s :p ?o }", new ArrayList<>());
+    List<List<Term>> rows =
+        stores.select(small, PREFIX + "SELECT * { ?s :p ?o }", new ArrayList<>());
 
     assertEquals(50_000, rows.size());
     assertEquals(50_000, new HashSet<>(rows).size());
-    var tooMuch = assertThrows(HindsightException.class, () -> stores.select(small, PREFIX + "SELECT * { ?s :p ?o } ORDER BY ?o", new ArrayList<>()));
+    var tooMuch =
+        assertThrows(
+            HindsightException.class,
+            () ->
+                stores.select(
+                    small, PREFIX + "SELECT * { ?s :p ?o } ORDER BY ?o", new ArrayList<>()));
     assertEquals(ErrorCode.MEMORY_LIMIT, tooMuch.code());
     assertEquals(0, stores.openCursors());
   }
@@ -95,7 +104,11 @@ class QueryEngineTest {
     insert(1, numbered(0, 30_000));
     List<RunStats> stats = new ArrayList<>();
 
-    assertEquals(1, stores.select(new QueryEngine(stores, Endpoints.NONE), "SELECT * { ?s ?p ?o } LIMIT 1", stats).size());
+    assertEquals(
+        1,
+        stores
+            .select(new QueryEngine(stores, Endpoints.NONE), "SELECT * { ?s ?p ?o } LIMIT 1", stats)
+            .size());
 
     assertTrue(stats.getFirst().work().cells() < 500, stats.toString());
     assertEquals(0, stores.openCursors());
@@ -111,7 +124,10 @@ class QueryEngineTest {
     assertEquals(List.of("2 3"), text(stores.select(PREFIX + "SELECT ?m ?k { ?d :q ?m; :r ?k }")));
 
     stores.kill("s1-b");
-    var failure = assertThrows(HindsightException.class, () -> stores.select(PREFIX + "SELECT * { ?d :p ?n OPTIONAL { ?d :q ?m } }"));
+    var failure =
+        assertThrows(
+            HindsightException.class,
+            () -> stores.select(PREFIX + "SELECT * { ?d :p ?n OPTIONAL { ?d :q ?m } }"));
     assertEquals(ErrorCode.STORE_UNREACHABLE, failure.code());
     assertTrue(failure.getMessage().contains("store s1"), failure.getMessage());
     check("SELECT ?n { ?d :p ?n }", "1");
@@ -124,14 +140,16 @@ class QueryEngineTest {
     QueryEngine engine = stores.engineWithFilters();
     List<RunStats> stats = new ArrayList<>();
     for (int run = 0; run < 100_000 && (stats.isEmpty() || stats.getLast().stores() != 1); run++) {
-      assertEquals(List.of("1"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
+      assertEquals(
+          List.of("1"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
     }
     assertEquals(0b11, stats.getFirst().stores());
     assertEquals(0b01, stats.getLast().stores());
 
     insert(1, "a p 3");
 
-    assertEquals(List.of("1", "3"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
+    assertEquals(
+        List.of("1", "3"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
   }
 
   private static String[] numbered(int from, int to) {
@@ -140,21 +158,38 @@ class QueryEngineTest {
 
   private void insert(int store, String... triples) {
     Term graph = stores.catalog().layout().store(store).graph();
-    stores.insert(store, Arrays.stream(triples).map(triple -> triple.split(" ")).map(words -> new Quad(term(words[0]), term(words[1]), term(words[2]), graph)).toList());
+    stores.insert(
+        store,
+        Arrays.stream(triples)
+            .map(triple -> triple.split(" "))
+            .map(words -> new Quad(term(words[0]), term(words[1]), term(words[2]), graph))
+            .toList());
   }
 
   private void check(String query, String... expected) {
     assertEquals(List.of(expected), text(stores.select(PREFIX + query)), query);
     for (int seed = 0; seed < 50; seed++) {
-      assertEquals(List.of(expected), text(stores.select(Queries.parse(PREFIX + query, null), new Random(seed))), query + " with seed " + seed);
+      assertEquals(
+          List.of(expected),
+          text(stores.select(Queries.parse(PREFIX + query, null), new Random(seed))),
+          query + " with seed " + seed);
     }
   }
 
   private static Term term(String word) {
-    return Character.isDigit(word.charAt(0)) ? Term.integer(Long.parseLong(word)) : Term.iri("urn:x:" + word);
+    return Character.isDigit(word.charAt(0))
+        ? Term.integer(Long.parseLong(word))
+        : Term.iri("urn:x:" + word);
   }
 
   private static List<String> text(List<List<Term>> rows) {
-    return rows.stream().map(row -> row.stream().map(term -> term == null ? "-" : term.text().replaceAll(".*:", "")).collect(Collectors.joining(" "))).sorted().toList();
+    return rows.stream()
+        .map(
+            row ->
+                row.stream()
+                    .map(term -> term == null ? "-" : term.text().replaceAll(".*:", ""))
+                    .collect(Collectors.joining(" ")))
+        .sorted()
+        .toList();
   }
 }

@@ -1,47 +1,48 @@
 package dev.hindsight.query;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.query.plan.Choices;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.hindsight.engine.Deadline;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.query.plan.Estimates;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.engine.fragment.FragmentService;
-import dev.hindsight.core.HindsightException;
-import java.util.stream.IntStream;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import dev.hindsight.wire.Loops;
-import java.util.Map;
-import dev.hindsight.wire.Network;
-import dev.hindsight.query.plan.Outline;
-import dev.hindsight.sparql.ParsedQuery;
-import java.nio.file.Path;
-import dev.hindsight.query.plan.Planner;
-import dev.hindsight.core.Quad;
-import dev.hindsight.sparql.Queries;
-import dev.hindsight.wire.Service;
-import java.util.Set;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.WriteId;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.fragment.FragmentService;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
 import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Loops;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Stores with real storage, fragments and plans in one process: all but sockets and the ledger. */
 public final class TestFederation implements Network, AutoCloseable {
   private final EventLoopGroup loops = Loops.create("federation", 1);
@@ -57,11 +58,19 @@ public final class TestFederation implements Network, AutoCloseable {
   public TestFederation(Path folder, int... shardCounts) {
     Layout layout = Layout.EMPTY;
     for (int store = 0; store < shardCounts.length; store++) {
-      layout = layout.with(new LayoutChange.AddStore("s" + store, Collections.nCopies(shardCounts[store], List.of("s" + store + "-a", "s" + store + "-b"))));
+      layout =
+          layout.with(
+              new LayoutChange.AddStore(
+                  "s" + store,
+                  Collections.nCopies(
+                      shardCounts[store], List.of("s" + store + "-a", "s" + store + "-b"))));
     }
     catalog = Catalog.of(layout);
-    layout.shards().forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
-    ShardViews views = (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
+    layout
+        .shards()
+        .forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
+    ShardViews views =
+        (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
     fragments = FragmentService.start(this, views);
     KeyFilterService.start(this, views);
   }
@@ -73,11 +82,17 @@ public final class TestFederation implements Network, AutoCloseable {
   /** Inserts into a store, which must be the home of the quads' graphs. */
   public void insert(int store, Collection<Quad> quads) {
     CommitRecordBuilder builder = CommitRecord.builder();
-    Map<Shard, List<Quad>> byShard = quads.stream().collect(Collectors.groupingBy(quad -> catalog.layout().shardFor(store, quad.subject().hash())));
+    Map<Shard, List<Quad>> byShard =
+        quads.stream()
+            .collect(
+                Collectors.groupingBy(
+                    quad -> catalog.layout().shardFor(store, quad.subject().hash())));
     byShard.forEach((shard, own) -> own.forEach(quad -> builder.insert(shard, quad)));
     CommitRecord record = builder.build(new WriteId(catalog.version(), 0, 0));
     catalog = catalog.apply(record);
-    byShard.forEach((shard, own) -> shards.get(shard.id()).apply(catalog.version(), Change.of(List.of(), List.of(), own)));
+    byShard.forEach(
+        (shard, own) ->
+            shards.get(shard.id()).apply(catalog.version(), Change.of(List.of(), List.of(), own)));
     listeners.forEach(filters -> filters.changed(record, catalog));
   }
 
@@ -98,7 +113,13 @@ public final class TestFederation implements Network, AutoCloseable {
     Query query = query(Queries.parse(text, null));
     Outline outline = Outline.of(query.shape());
     Rows rows = new Rows();
-    stats.add(run(engine, query, new PreparedPlan(outline, Planner.choose(outline, catalog, 0, Estimates.CATALOG)), Double.POSITIVE_INFINITY, rows));
+    stats.add(
+        run(
+            engine,
+            query,
+            new PreparedPlan(outline, Planner.choose(outline, catalog, 0, Estimates.CATALOG)),
+            Double.POSITIVE_INFINITY,
+            rows));
     return rows.all;
   }
 
@@ -107,22 +128,50 @@ public final class TestFederation implements Network, AutoCloseable {
     Query query = query(parsed);
     Outline outline = Outline.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
-    QueryEngine engine = new QueryEngine(this, Endpoints.NONE, new QueryEngine.Limits(sizes[random.nextInt(sizes.length)], sizes[random.nextInt(sizes.length)], 1L << 30, 1L << 31));
+    QueryEngine engine =
+        new QueryEngine(
+            this,
+            Endpoints.NONE,
+            new QueryEngine.Limits(
+                sizes[random.nextInt(sizes.length)],
+                sizes[random.nextInt(sizes.length)],
+                1L << 30,
+                1L << 31));
     Rows rows = new Rows();
     while (true) {
-      Choices choices = random.nextInt(4) == 0 ? Planner.choose(outline, catalog, 0, Estimates.CATALOG) : Planner.random(outline, catalog, random);
-      if (run(engine, query, new PreparedPlan(outline, choices), random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY, rows).finished()) {
+      Choices choices =
+          random.nextInt(4) == 0
+              ? Planner.choose(outline, catalog, 0, Estimates.CATALOG)
+              : Planner.random(outline, catalog, random);
+      if (run(
+              engine,
+              query,
+              new PreparedPlan(outline, choices),
+              random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
+              rows)
+          .finished()) {
         return rows.all;
       }
     }
   }
 
   public Query query(ParsedQuery parsed) {
-    return new Query(parsed.shape(), parsed.parameters(), parsed.dataset(), catalog, Query.ALL_STORES, Deadline.afterMillis(120_000), false, false, null);
+    return new Query(
+        parsed.shape(),
+        parsed.parameters(),
+        parsed.dataset(),
+        catalog,
+        Query.ALL_STORES,
+        Deadline.afterMillis(120_000),
+        false,
+        false,
+        null);
   }
 
-  public RunStats run(QueryEngine engine, Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
-    return Fiber.await(Fiber.start(loops.next(), () -> engine.run(query, plan, budgetMicros, sink)));
+  public RunStats run(
+      QueryEngine engine, Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
+    return Fiber.await(
+        Fiber.start(loops.next(), () -> engine.run(query, plan, budgetMicros, sink)));
   }
 
   /** From now on the node refuses connections. */
@@ -149,14 +198,18 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis) {
+  public CompletableFuture<byte[]> call(
+      String node, Service service, byte[] request, long timeoutMillis) {
     if (down.contains(node)) {
-      return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is down"));
+      return CompletableFuture.failedFuture(
+          new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is down"));
     }
     if (silent.contains(node)) {
       return new CompletableFuture<>();
     }
-    return CompletableFuture.completedFuture(request).thenComposeAsync(handlers.get(service)::handle, loops).whenCompleteAsync((_, _) -> {}, loops);
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(handlers.get(service)::handle, loops)
+        .whenCompleteAsync((_, _) -> {}, loops);
   }
 
   @Override
@@ -181,7 +234,15 @@ public final class TestFederation implements Network, AutoCloseable {
 
     @Override
     public void rows(int[][] columns, int count, Terms terms) {
-      IntStream.range(0, count).forEach(row -> all.add(Arrays.stream(columns).map(column -> column[row] == Terms.UNBOUND ? null : terms.term(column[row])).toList()));
+      IntStream.range(0, count)
+          .forEach(
+              row ->
+                  all.add(
+                      Arrays.stream(columns)
+                          .map(
+                              column ->
+                                  column[row] == Terms.UNBOUND ? null : terms.term(column[row]))
+                          .toList()));
     }
 
     @Override

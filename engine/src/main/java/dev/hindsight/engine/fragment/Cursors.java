@@ -1,13 +1,14 @@
 package dev.hindsight.engine.fragment;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Deadline;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Fragments that wait between pages. A cursor is good for one page, so a request that is sent twice
  * fails; it can never skip or repeat rows.
@@ -18,15 +19,19 @@ final class Cursors {
   /** After this, a silent gateway is taken to be gone. */
   private static final long MAX_IDLE_MILLIS = 300_000;
 
-  private final Map<Long, CompletableFuture<FragmentRun.Demand>> waiting = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<FragmentRun.Demand>> waiting =
+      new ConcurrentHashMap<>();
 
   long park(CompletableFuture<FragmentRun.Demand> next, Deadline deadline) {
     if (waiting.size() >= MAX_WAITING) {
-      throw new HindsightException(ErrorCode.OVERLOADED, "a replica has too many long results open");
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "a replica has too many long results open");
     }
     long cursor = ThreadLocalRandom.current().nextLong() | 1;
     waiting.put(cursor, next);
-    next.orTimeout(Math.clamp(deadline.remainingMillis(), 1, MAX_IDLE_MILLIS), TimeUnit.MILLISECONDS).whenComplete((_, _) -> waiting.remove(cursor));
+    next.orTimeout(
+            Math.clamp(deadline.remainingMillis(), 1, MAX_IDLE_MILLIS), TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> waiting.remove(cursor));
     return cursor;
   }
 

@@ -1,10 +1,11 @@
 package dev.hindsight.engine.fragment;
 
-import java.util.Arrays;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.PlanCodec;
+import java.util.Arrays;
+
 /**
  * A plan for one shard. It runs on a batch of keys and answers, for each, with solutions.
  *
@@ -13,19 +14,40 @@ import dev.hindsight.engine.PlanCodec;
  * @param parameters the parameters that it reads, which are all that are sent
  * @param distinct whether repeated solutions may be left out
  */
-public record Fragment(Plan plan, int slots, int items, int[] parameters, int[] keys, int[] outputs, boolean distinct) {
+public record Fragment(
+    Plan plan,
+    int slots,
+    int items,
+    int[] parameters,
+    int[] keys,
+    int[] outputs,
+    boolean distinct) {
   static final int MAX_NUMBER = 1 << 20;
 
-  /** The fragment as requests carry it: a 128-bit hash, by which replicas cache it, then its form. */
+  /**
+   * The fragment as requests carry it: a 128-bit hash, by which replicas cache it, then its form.
+   */
   public byte[] toBytes() {
     Encoder body = PlanCodec.write(new Encoder(), plan);
     body.number(slots).number(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
     var hash = com.dynatrace.hash4j.hashing.Hashing.xxh3_128().hashBytesTo128Bits(body.toBytes());
-    return new Encoder().fixed(hash.getMostSignificantBits()).fixed(hash.getLeastSignificantBits()).bytes(body.toBytes()).toBytes();
+    return new Encoder()
+        .fixed(hash.getMostSignificantBits())
+        .fixed(hash.getLeastSignificantBits())
+        .bytes(body.toBytes())
+        .toBytes();
   }
 
   static Fragment read(Decoder in) {
-    Fragment fragment = new Fragment(PlanCodec.read(in), in.below(MAX_NUMBER), in.below(MAX_NUMBER), in.ints(), in.ints(), in.ints(), in.bool());
+    Fragment fragment =
+        new Fragment(
+            PlanCodec.read(in),
+            in.below(MAX_NUMBER),
+            in.below(MAX_NUMBER),
+            in.ints(),
+            in.ints(),
+            in.ints(),
+            in.bool());
     if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
       throw Decoder.malformed("a parameter's number");
     }

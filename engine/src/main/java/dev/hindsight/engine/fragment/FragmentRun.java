@@ -1,22 +1,22 @@
 package dev.hindsight.engine.fragment;
 
-import java.util.Arrays;
-import dev.hindsight.engine.Batch;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.algebra.Dataset;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.core.HindsightException;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.ShardRun;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.ShardRun;
 import dev.hindsight.engine.TupleSet;
-import java.util.concurrent.TimeoutException;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** One fragment at work in a shard. It writes {@link Page}s, and waits between them. */
 final class FragmentRun extends ShardRun {
   private static final int PAGE_BYTES = 1 << 20;
@@ -46,7 +46,15 @@ final class FragmentRun extends ShardRun {
   private long reportedEntries;
   private long reportedPassed;
 
-  FragmentRun(ShardView view, Fragment fragment, Term[] parameters, Dataset dataset, long nowMillis, Deadline deadline, Cursors cursors, Demand first) {
+  FragmentRun(
+      ShardView view,
+      Fragment fragment,
+      Term[] parameters,
+      Dataset dataset,
+      long nowMillis,
+      Deadline deadline,
+      Cursors cursors,
+      Demand first) {
     super(view, parameters, dataset, nowMillis, fragment.items());
     this.fragment = fragment;
     this.deadline = deadline;
@@ -89,7 +97,8 @@ final class FragmentRun extends ShardRun {
     for (int row = 0; row < count; row++) {
       for (int slot : keys) {
         in.slice(slice);
-        columns[slot][row] = slice.length() == 0 ? UNBOUND : intern(slice.array(), slice.offset(), slice.length());
+        columns[slot][row] =
+            slice.length() == 0 ? UNBOUND : intern(slice.array(), slice.offset(), slice.length());
       }
     }
     int[] numbers = new int[count];
@@ -103,7 +112,8 @@ final class FragmentRun extends ShardRun {
     int[][] columns = new int[outputs.length + 1][];
     System.arraycopy(batch.columns(outputs), 0, columns, 1, outputs.length);
     // A plan with no keys may group or sort, which drops the number of its one input row.
-    columns[0] = fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
+    columns[0] =
+        fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
     int[][] cell = new int[1][];
     for (int row = 0; row < batch.size(); row++) {
       if (fragment.distinct() && isRepeat(columns, row)) {
@@ -160,7 +170,9 @@ final class FragmentRun extends ShardRun {
 
   private byte[] takePage(long cursor) {
     Encoder out = new Encoder(64).fixed(cursor).number(rows);
-    out.number(probes() - reportedProbes).number(entries() - reportedEntries).number(rowsPassed() - reportedPassed);
+    out.number(probes() - reportedProbes)
+        .number(entries() - reportedEntries)
+        .number(rowsPassed() - reportedPassed);
     reportedProbes = probes();
     reportedEntries = entries();
     reportedPassed = rowsPassed();

@@ -1,24 +1,26 @@
 package dev.hindsight.engine.fragment;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.algebra.Dataset;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.wire.Network;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Operators;
-import dev.hindsight.wire.Service;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import static java.util.Objects.requireNonNull;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Operators;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
 /** Runs the fragments that gateways send, on the shards of this node. */
 public final class FragmentService implements Network.Handler {
   private static final int CACHED_FRAGMENT_BYTES = 2 << 20;
@@ -30,7 +32,12 @@ public final class FragmentService implements Network.Handler {
 
   private final ShardViews shards;
   private final Cursors cursors = new Cursors();
-  private final Cache<Id, Compiled> compiled = Caffeine.newBuilder().executor(Runnable::run).maximumWeight(CACHED_FRAGMENT_BYTES).<Id, Compiled>weigher((_, entry) -> entry.bytes()).build();
+  private final Cache<Id, Compiled> compiled =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHED_FRAGMENT_BYTES)
+          .<Id, Compiled>weigher((_, entry) -> entry.bytes())
+          .build();
 
   private FragmentService(ShardViews shards) {
     this.shards = shards;
@@ -78,14 +85,18 @@ public final class FragmentService implements Network.Handler {
       parameters[index] = Term.wrap(in.bytes());
     }
     EventExecutor loop = requireNonNull(Fiber.currentLoop(), "requests arrive on an event loop");
-    Fiber.start(loop, () -> {
-      try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
-        new FragmentRun(view, code.fragment(), parameters, dataset, nowMillis, deadline, cursors, first).execute(code.operator(), in);
-      } catch (RuntimeException failure) {
-        first.reply().completeExceptionally(HindsightException.of(failure));
-      }
-      return first;
-    });
+    Fiber.start(
+        loop,
+        () -> {
+          try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
+            new FragmentRun(
+                    view, code.fragment(), parameters, dataset, nowMillis, deadline, cursors, first)
+                .execute(code.operator(), in);
+          } catch (RuntimeException failure) {
+            first.reply().completeExceptionally(HindsightException.of(failure));
+          }
+          return first;
+        });
     return first.reply();
   }
 
@@ -95,7 +106,12 @@ public final class FragmentService implements Network.Handler {
     Compiled known = compiled.getIfPresent(id);
     if (known == null) {
       Fragment fragment = Fragment.read(new Decoder(form.array(), form.offset(), form.length()));
-      known = new Compiled(fragment, Operators.compile(fragment.plan()), Arrays.stream(fragment.parameters()).max().orElse(-1) + 1, form.length());
+      known =
+          new Compiled(
+              fragment,
+              Operators.compile(fragment.plan()),
+              Arrays.stream(fragment.parameters()).max().orElse(-1) + 1,
+              form.length());
       compiled.put(id, known);
     }
     return known;

@@ -1,10 +1,11 @@
 package dev.hindsight.engine.fragment;
 
-import java.util.Arrays;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.engine.Run;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Run;
+import java.util.Arrays;
+
 /**
  * A replica's answer: the next rows of a fragment, and the work done since the last page.
  *

@@ -3,10 +3,11 @@ package dev.hindsight.engine.fragment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.engine.Run;
-import dev.hindsight.core.Term;
+
 /**
  * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
  *
@@ -18,12 +19,26 @@ import dev.hindsight.core.Term;
  * </pre>
  */
 public final class Requests {
-  enum Kind { OPEN, NEXT, CLOSE }
+  enum Kind {
+    OPEN,
+    NEXT,
+    CLOSE
+  }
 
   private Requests() {}
 
   /** Writes an OPEN up to its key count. */
-  public static void open(Encoder out, int shard, long version, long lastCommit, int pageRows, long millisLeft, Fragment fragment, byte[] fragmentBytes, Dataset dataset, Run run) {
+  public static void open(
+      Encoder out,
+      int shard,
+      long version,
+      long lastCommit,
+      int pageRows,
+      long millisLeft,
+      Fragment fragment,
+      byte[] fragmentBytes,
+      Dataset dataset,
+      Run run) {
     out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
     out.number(pageRows).number(Math.max(0, millisLeft)).number(run.nowMillis());
     out.raw(fragmentBytes, 0, fragmentBytes.length);
@@ -43,7 +58,8 @@ public final class Requests {
   }
 
   static Dataset readDataset(Decoder in) {
-    return new Dataset(in.bool() ? in.list(Decoder::term) : null, in.bool() ? in.list(Decoder::term) : null);
+    return new Dataset(
+        in.bool() ? in.list(Decoder::term) : null, in.bool() ? in.list(Decoder::term) : null);
   }
 
   private static void writeGraphs(Encoder out, @Nullable List<Term> graphs) {

@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import java.util.List;
+
 /**
  * Items that may run in any order that their constraints allow.
  *

@@ -1,14 +1,13 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
-import dev.hindsight.algebra.Expression;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import org.jspecify.annotations.Nullable;
+
 /** Fan-outs from the catalog's counts alone, and the signatures under which history knows them. */
 final class Cardinalities {
   /**
@@ -41,7 +40,10 @@ final class Cardinalities {
       return 0;
     }
     double triples = (double) Math.max(1, counts.triples());
-    double matches = triples * share(item, pattern, true, tally, flow, bound) * share(item, pattern, false, tally, flow, bound);
+    double matches =
+        triples
+            * share(item, pattern, true, tally, flow, bound)
+            * share(item, pattern, false, tally, flow, bound);
     if (pattern.fixedPredicate() == null && isBound(pattern.predicate(), bound)) {
       matches /= 10;
     }
@@ -57,9 +59,13 @@ final class Cardinalities {
     double reached = flow.distinct(pattern.variables().and(flow.possible())) * fanOut;
     long signature = signature(item, pattern, flow, flow.possible(), false);
     for (int end = 0; end < 2; end++) {
-      if ((end == 0 ? pattern.subject() : pattern.object()) instanceof Operand.Variable(int slot) && !flow.possible().has(slot)) {
-        double domain = (double) Math.max(1, (end == 0 ? counts.subjects() : counts.objects()).distinct());
-        next = next.withOrigin(slot, new Flow.Origin(Math.min(reached, domain), domain, signature + end));
+      if ((end == 0 ? pattern.subject() : pattern.object()) instanceof Operand.Variable(int slot)
+          && !flow.possible().has(slot)) {
+        double domain =
+            (double) Math.max(1, (end == 0 ? counts.subjects() : counts.objects()).distinct());
+        next =
+            next.withOrigin(
+                slot, new Flow.Origin(Math.min(reached, domain), domain, signature + end));
       }
     }
     return next;
@@ -71,12 +77,17 @@ final class Cardinalities {
     long hash = predicateHashes[item.id()];
     for (int end = 0; end < 2; end++) {
       Operand place = end == 0 ? pattern.subject() : pattern.object();
-      hash = mix(hash, switch (place) {
-        case Operand.Variable(int slot) when bound.has(slot) -> deep ? flow.origin(slot).signature() + 2 : 2;
-        case Operand.Variable _ -> 1;
-        case Operand.Parameter _ -> 8L + ShapeClass.weight(outline, shapeClass, item.id(), end == 0);
-        case Operand.Constant(Term term) -> term.hash();
-      });
+      hash =
+          mix(
+              hash,
+              switch (place) {
+                case Operand.Variable(int slot) when bound.has(slot) ->
+                    deep ? flow.origin(slot).signature() + 2 : 2;
+                case Operand.Variable _ -> 1;
+                case Operand.Parameter _ ->
+                    8L + ShapeClass.weight(outline, shapeClass, item.id(), end == 0);
+                case Operand.Constant(Term term) -> term.hash();
+              });
     }
     return hash;
   }
@@ -100,7 +111,10 @@ final class Cardinalities {
       return 0.5;
     }
     return switch (function) {
-      case "=", "sameterm" -> arguments.getFirst() instanceof Expression.Call call && call.function().equals("lang") ? 0.8 : 0.1;
+      case "=", "sameterm" ->
+          arguments.getFirst() instanceof Expression.Call call && call.function().equals("lang")
+              ? 0.8
+              : 0.1;
       case "regex", "contains", "strstarts", "strends" -> 0.1;
       case "!=", "notin" -> 0.95;
       case "in" -> Math.min(0.8, 0.15 * (arguments.size() - 1));
@@ -116,19 +130,24 @@ final class Cardinalities {
   }
 
   /** The share of the predicate's triples that agree with one end of the pattern. */
-  private double share(Item item, Pattern pattern, boolean subject, Tallies.Tally tally, Flow flow, Slots bound) {
+  private double share(
+      Item item, Pattern pattern, boolean subject, Tallies.Tally tally, Flow flow, Slots bound) {
     Degrees degrees = subject ? tally.counts().subjects() : tally.counts().objects();
     double[] byWeight = subject ? tally.subjectsByWeight() : tally.objectsByWeight();
     double triples = (double) Math.max(1, tally.counts().triples());
     double distinct = (double) Math.max(1, degrees.distinct());
     double mean = triples / distinct;
     double biased = mean * Math.pow(Math.max(1, degrees.squaredSum() / triples / mean), HUB_BIAS);
-    double degree = switch (subject ? pattern.subject() : pattern.object()) {
-      case Operand.Variable(int slot) when bound.has(slot) -> biased * Math.sqrt(Math.min(1, distinct / flow.origin(slot).domain()));
-      case Operand.Variable _ -> triples;
-      case Operand.Constant(Term term) -> Math.max(byWeight[0], (double) degrees.heavyDegree(term.hash()));
-      case Operand.Parameter _ -> byWeight[ShapeClass.weight(outline, shapeClass, item.id(), subject)];
-    };
+    double degree =
+        switch (subject ? pattern.subject() : pattern.object()) {
+          case Operand.Variable(int slot) when bound.has(slot) ->
+              biased * Math.sqrt(Math.min(1, distinct / flow.origin(slot).domain()));
+          case Operand.Variable _ -> triples;
+          case Operand.Constant(Term term) ->
+              Math.max(byWeight[0], (double) degrees.heavyDegree(term.hash()));
+          case Operand.Parameter _ ->
+              byWeight[ShapeClass.weight(outline, shapeClass, item.id(), subject)];
+        };
     return Math.min(1, degree / triples);
   }
 

@@ -2,8 +2,9 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import java.util.List;
 import dev.hindsight.core.Term;
+import java.util.List;
+
 /**
  * Every decision in a plan. It names no store, and is right on any catalog.
  *
@@ -12,7 +13,12 @@ import dev.hindsight.core.Term;
  */
 public record Choices(List<List<Move>> blocks, double costMicros) {
   /** Which bound ends of a pattern go to the stores. The others are joined at the gateway. */
-  public enum Method { BIND, BIND_SUBJECT, BIND_OBJECT, FETCH }
+  public enum Method {
+    BIND,
+    BIND_SUBJECT,
+    BIND_OBJECT,
+    FETCH
+  }
 
   /**
    * One item in its place.
@@ -22,12 +28,16 @@ public record Choices(List<List<Move>> blocks, double costMicros) {
    * @param catalogFanOut what the catalog alone predicts
    * @param fanOut what the planner believed
    */
-  public record Move(int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {}
+  public record Move(
+      int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {}
 
   /** Equal for plans of one shape with the same orders and methods, whatever they predict. */
   public long id() {
     Encoder out = new Encoder();
-    blocks.forEach(moves -> out.list(moves, (_, move) -> out.number(move.position()).number(move.method().ordinal())));
+    blocks.forEach(
+        moves ->
+            out.list(
+                moves, (_, move) -> out.number(move.position()).number(move.method().ordinal())));
     return Term.hash(out.array(), 0, out.size());
   }
 
@@ -47,6 +57,12 @@ public record Choices(List<List<Move>> blocks, double costMicros) {
   }
 
   private static Move readMove(Decoder in) {
-    return new Move(in.natural(), in.oneOf(Method.values()), new Step(in.natural(), in.number(), in.fixed(), in.fixed()), in.real(), in.real(), in.real());
+    return new Move(
+        in.natural(),
+        in.oneOf(Method.values()),
+        new Step(in.natural(), in.number(), in.fixed(), in.fixed()),
+        in.real(),
+        in.real(),
+        in.real());
   }
 }

@@ -1,11 +1,12 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Operand;
 import java.util.ArrayList;
-import java.util.function.BiFunction;
 import java.util.List;
 import java.util.Objects;
-import dev.hindsight.algebra.Operand;
+import java.util.function.BiFunction;
+
 /** Predicts the rows and the {@link Work} of one more item in a plan. */
 final class CostModel {
   private static final double EXPRESSION_MICROS = 0.05;
@@ -20,7 +21,11 @@ final class CostModel {
   /** What an item does, apart from where it runs. */
   private record Effect(double fanOut, double micros, boolean learnable, List<Partial> nested) {}
 
-  CostModel(Sources sources, Cardinalities cardinalities, Estimates estimates, BiFunction<Block, Flow, Partial> planner) {
+  CostModel(
+      Sources sources,
+      Cardinalities cardinalities,
+      Estimates estimates,
+      BiFunction<Block, Flow, Partial> planner) {
     this.sources = sources;
     this.cardinalities = cardinalities;
     this.estimates = estimates;
@@ -31,7 +36,10 @@ final class CostModel {
     Item item = plan.block().items().get(position);
     Flow flow = plan.flow();
     boolean whole = Planner.sendsAll(item, method);
-    Site site = plan.site() == null || !whole ? null : plan.site().extend(item, flow.certain(), flow.possible(), sources);
+    Site site =
+        plan.site() == null || !whole
+            ? null
+            : plan.site().extend(item, flow.certain(), flow.possible(), sources);
     boolean joins = site != null;
     if (!joins) {
       site = Site.start(item, flow.certain(), sources);
@@ -48,25 +56,53 @@ final class CostModel {
     Flow next;
     if (item.operation() instanceof Pattern pattern) {
       next = cardinalities.after(item, pattern, flow, fanOut);
-      double fetched = whole ? fanOut : estimates.fanOut(new Step(item.id(), -1, entry, cardinalities.signature(item, pattern, flow, keys, true)), cardinalities.fanOut(item, pattern, flow, keys));
+      double fetched =
+          whole
+              ? fanOut
+              : estimates.fanOut(
+                  new Step(
+                      item.id(),
+                      -1,
+                      entry,
+                      cardinalities.signature(item, pattern, flow, keys, true)),
+                  cardinalities.fanOut(item, pattern, flow, keys));
       double probes = flow.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
       micros += joins ? 0 : dispatch(item, pattern, keys, keyCount);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
     } else {
       next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);
-      // Its own blocks were costed as if the gateway drove them; in a store their messages are free.
-      double own = effect.micros * (item.operation() instanceof Operation.Walk ? Math.max(1, fanOut / effect.fanOut) : 1);
-      micros += site == null || item.isEager() ? own : own / 4 + (joins ? 0 : Work.ROUND_MICROS + Work.REQUEST_MICROS);
+      // Its own blocks were costed as if the gateway drove them; in a store their messages are
+      // free.
+      double own =
+          effect.micros
+              * (item.operation() instanceof Operation.Walk
+                  ? Math.max(1, fanOut / effect.fanOut)
+                  : 1);
+      micros +=
+          site == null || item.isEager()
+              ? own
+              : own / 4 + (joins ? 0 : Work.ROUND_MICROS + Work.REQUEST_MICROS);
     }
     micros += next.rows() * Work.ROW_MICROS;
     Site open = whole ? site : null;
-    return new Partial(plan.block(), plan.placed().with(position), next, open, micros, sharing, open == null ? 0 : cells + (joins ? plan.cells() : 0), plan, new Choices.Move(position, method, step, flow.rows(), effect.fanOut, fanOut), effect.nested);
+    return new Partial(
+        plan.block(),
+        plan.placed().with(position),
+        next,
+        open,
+        micros,
+        sharing,
+        open == null ? 0 : cells + (joins ? plan.cells() : 0),
+        plan,
+        new Choices.Move(position, method, step, flow.rows(), effect.fanOut, fanOut),
+        effect.nested);
   }
 
   /** The cost of sending keys: to one shard of each store if they have the subject, else to all. */
   private double dispatch(Item item, Pattern pattern, Slots keys, double keyCount) {
-    boolean routed = !(pattern.subject() instanceof Operand.Variable) || keys.has(pattern.subject());
+    boolean routed =
+        !(pattern.subject() instanceof Operand.Variable) || keys.has(pattern.subject());
     double requests = 0;
     double copies = 0;
     for (long rest = sources.of(item.id()); rest != 0; rest &= rest - 1) {
@@ -74,7 +110,11 @@ final class CostModel {
       requests += routed ? Math.min(shards, keyCount) : shards * Math.min(1, keyCount);
       copies += routed ? 1 : shards;
     }
-    return Math.min(1, requests) * Work.ROUND_MICROS + requests * Work.REQUEST_MICROS + keyCount * (copies * keys.size() * Work.KEY_MICROS + Math.max(0, copies - 1) * Work.PROBE_MICROS);
+    return Math.min(1, requests) * Work.ROUND_MICROS
+        + requests * Work.REQUEST_MICROS
+        + keyCount
+            * (copies * keys.size() * Work.KEY_MICROS
+                + Math.max(0, copies - 1) * Work.PROBE_MICROS);
   }
 
   private long signature(Item item, Flow flow) {
@@ -82,9 +122,15 @@ final class CostModel {
       case Pattern pattern -> cardinalities.signature(item, pattern, flow, flow.possible(), true);
       case Operation.Test(var condition) -> Cardinalities.signature(condition, flow);
       default -> {
-        long hash = item.operation().getClass().getSimpleName().hashCode() + (item.operation() instanceof Operation.Exists exists ? Objects.hashCode(exists.keep()) : 0);
+        long hash =
+            item.operation().getClass().getSimpleName().hashCode()
+                + (item.operation() instanceof Operation.Exists exists
+                    ? Objects.hashCode(exists.keep())
+                    : 0);
         if (item.operation() instanceof Operation.Walk walk) {
-          hash += (flow.possible().containsAll(Slots.of(walk.closure().subject())) ? 1 : 0) + (flow.possible().containsAll(Slots.of(walk.closure().object())) ? 2 : 0);
+          hash +=
+              (flow.possible().containsAll(Slots.of(walk.closure().subject())) ? 1 : 0)
+                  + (flow.possible().containsAll(Slots.of(walk.closure().object())) ? 2 : 0);
         }
         for (Block block : item.operation().blocks()) {
           for (Item inner : block.items()) {
@@ -99,9 +145,13 @@ final class CostModel {
   private Effect effect(Item item, Choices.Method method, Flow flow) {
     double rows = Math.max(flow.rows(), Double.MIN_NORMAL);
     return switch (item.operation()) {
-      case Pattern pattern -> new Effect(cardinalities.fanOut(item, pattern, flow, flow.possible()), 0, true, List.of());
+      case Pattern pattern ->
+          new Effect(
+              cardinalities.fanOut(item, pattern, flow, flow.possible()), 0, true, List.of());
       case Operation.Walk walk -> walk(walk, method, flow);
-      case Operation.Test(var condition) -> new Effect(Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
+      case Operation.Test(var condition) ->
+          new Effect(
+              Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
       case Operation.Assign _ -> new Effect(1, rows * EXPRESSION_MICROS, false, List.of());
       case Operation.Extension(Block right) -> {
         Partial inner = planner.apply(right, flow);
@@ -110,15 +160,27 @@ final class CostModel {
       case Operation.Exists(Block pattern, _, var keep) -> {
         Partial inner = planner.apply(pattern, flow);
         double found = Math.clamp(fanOut(inner), 0.05, 0.8);
-        yield new Effect(keep == null ? 1 : keep ? found : 1 - found, cost(inner, rows), keep != null, List.of(inner));
+        yield new Effect(
+            keep == null ? 1 : keep ? found : 1 - found,
+            cost(inner, rows),
+            keep != null,
+            List.of(inner));
       }
       case Operation.Minus minus -> {
         Partial inner = alone(minus.right(), flow);
-        yield new Effect(0.8, inner.micros() + rows * inner.flow().rows() * Work.ROW_MICROS, true, List.of(inner));
+        yield new Effect(
+            0.8,
+            inner.micros() + rows * inner.flow().rows() * Work.ROW_MICROS,
+            true,
+            List.of(inner));
       }
       case Operation.Union(var branches) -> {
         List<Partial> inner = branches.stream().map(branch -> planner.apply(branch, flow)).toList();
-        yield new Effect(inner.stream().mapToDouble(CostModel::fanOut).sum(), inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(), false, inner);
+        yield new Effect(
+            inner.stream().mapToDouble(CostModel::fanOut).sum(),
+            inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(),
+            false,
+            inner);
       }
       case Operation.PerGraph each -> {
         Partial inner = planner.apply(each.body(), flow);
@@ -126,10 +188,16 @@ final class CostModel {
       }
       case Operation.Subquery subquery -> {
         Partial inner = alone(subquery.body(), flow);
-        yield new Effect(joined(item, flow, modified(subquery, inner.flow())), inner.micros(), true, List.of(inner));
+        yield new Effect(
+            joined(item, flow, modified(subquery, inner.flow())),
+            inner.micros(),
+            true,
+            List.of(inner));
       }
-      case Operation.Values(var values) -> new Effect(joined(item, flow, values.rows().size()), 0, false, List.of());
-      case Operation.Service _, Operation.GraphNames _ -> new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
+      case Operation.Values(var values) ->
+          new Effect(joined(item, flow, values.rows().size()), 0, false, List.of());
+      case Operation.Service _, Operation.GraphNames _ ->
+          new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
     };
   }
 
@@ -150,10 +218,21 @@ final class CostModel {
     nested.add(step);
     double branching = fanOut(step);
     double domain = step.flow().origin(path.to()).domain();
-    double reach = path.transitive() ? Math.min(Math.max(domain, WALK_LEVELS), branching * (1 + branching * (1 + branching * (1 + Math.min(branching, 1))))) : branching;
-    micros += cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1) + starts * reach * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
+    double reach =
+        path.transitive()
+            ? Math.min(
+                Math.max(domain, WALK_LEVELS),
+                branching * (1 + branching * (1 + branching * (1 + Math.min(branching, 1)))))
+            : branching;
+    micros +=
+        cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1)
+            + starts * reach * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
     boolean closed = flow.possible().containsAll(Slots.of(path.object()));
-    return new Effect(Math.max(1e-3, perRow * (closed ? 0.2 : reach + (path.reflexive() ? 1 : 0))), micros, true, nested);
+    return new Effect(
+        Math.max(1e-3, perRow * (closed ? 0.2 : reach + (path.reflexive() ? 1 : 0))),
+        micros,
+        true,
+        nested);
   }
 
   private Partial alone(Block block, Flow flow) {
@@ -167,18 +246,23 @@ final class CostModel {
   /** The fan-out of joining a table, on the guess that shared variables are its key. */
   private static double joined(Item item, Flow flow, double tableRows) {
     Slots shared = item.variables().possible().and(flow.possible());
-    return shared.isEmpty() ? tableRows : Math.min(1, tableRows / Math.max(1, flow.distinct(shared)));
+    return shared.isEmpty()
+        ? tableRows
+        : Math.min(1, tableRows / Math.max(1, flow.distinct(shared)));
   }
 
   private static double modified(Operation.Subquery subquery, Flow body) {
     double rows = body.rows();
     for (Algebra modifier : subquery.modifiers().reversed()) {
-      rows = switch (modifier) {
-        case Algebra.Window window -> Math.min(rows, (double) window.limit());
-        case Algebra.Group group -> group.keys().isEmpty() ? 1 : body.distinct(Slots.of(group.keys()));
-        case Algebra.Distinct(Algebra.Project(_, var slots)) -> Math.min(rows, body.distinct(Slots.of(slots)));
-        default -> rows;
-      };
+      rows =
+          switch (modifier) {
+            case Algebra.Window window -> Math.min(rows, (double) window.limit());
+            case Algebra.Group group ->
+                group.keys().isEmpty() ? 1 : body.distinct(Slots.of(group.keys()));
+            case Algebra.Distinct(Algebra.Project(_, var slots)) ->
+                Math.min(rows, body.distinct(Slots.of(slots)));
+            default -> rows;
+          };
     }
     return rows;
   }
@@ -186,8 +270,15 @@ final class CostModel {
   private static Flow withOrigins(Item item, Effect effect, Flow before, Flow after, Step step) {
     Flow flow = after;
     for (int slot : item.variables().possible().minus(before.possible()).toArray()) {
-      Flow.Origin inner = effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().origins()[slot];
-      flow = flow.withOrigin(slot, new Flow.Origin(after.rows(), inner == null ? 1 : inner.domain(), inner == null ? step.signature() : inner.signature()));
+      Flow.Origin inner =
+          effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().origins()[slot];
+      flow =
+          flow.withOrigin(
+              slot,
+              new Flow.Origin(
+                  after.rows(),
+                  inner == null ? 1 : inner.domain(),
+                  inner == null ? step.signature() : inner.signature()));
     }
     return flow;
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the planner believes about the rows at one point of a plan.
  *
@@ -37,7 +38,11 @@ record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origi
   }
 
   Flow after(Variables variables, double fanOut) {
-    return new Flow(Math.min(MAX_ROWS, rows * fanOut), certain.plus(variables.certain()), possible.plus(variables.possible()), origins);
+    return new Flow(
+        Math.min(MAX_ROWS, rows * fanOut),
+        certain.plus(variables.certain()),
+        possible.plus(variables.possible()),
+        origins);
   }
 
   Flow withOrigin(int slot, Origin origin) {
@@ -47,6 +52,8 @@ record Flow(double rows, Slots certain, Slots possible, @Nullable Origin[] origi
   }
 
   Flow without(Slots slots) {
-    return slots.isEmpty() ? this : new Flow(rows, certain.minus(slots), possible.minus(slots), origins);
+    return slots.isEmpty()
+        ? this
+        : new Flow(rows, certain.minus(slots), possible.minus(slots), origins);
   }
 }

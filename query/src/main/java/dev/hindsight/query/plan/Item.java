@@ -8,7 +8,13 @@ package dev.hindsight.query.plan;
  * @param after positions in its block of items that must run first
  * @param repeatable whether it gives the same rows whenever and wherever it runs
  */
-record Item(int id, Operation operation, Variables variables, Slots needs, Slots after, boolean repeatable) {
+record Item(
+    int id,
+    Operation operation,
+    Variables variables,
+    Slots needs,
+    Slots after,
+    boolean repeatable) {
   /** Filters and assignments run as soon as they can, so a planner has nothing to choose. */
   boolean isEager() {
     return operation instanceof Operation.Test || operation instanceof Operation.Assign;

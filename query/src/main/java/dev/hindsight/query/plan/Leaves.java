@@ -1,9 +1,10 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.fragment.Fragment;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.engine.Operator;
+
 /** The operators that only a gateway has. */
 public interface Leaves {
   /**
@@ -15,7 +16,14 @@ public interface Leaves {
    * @param pageRows how many rows to ask for at first
    * @param forgets whether the run may forget all terms between two pages
    */
-  record Dispatch(Fragment fragment, long stores, @Nullable Pattern route, int keySlot, int firstItem, long pageRows, boolean forgets) {}
+  record Dispatch(
+      Fragment fragment,
+      long stores,
+      @Nullable Pattern route,
+      int keySlot,
+      int firstItem,
+      long pageRows,
+      boolean forgets) {}
 
   Operator remote(Dispatch dispatch);
 

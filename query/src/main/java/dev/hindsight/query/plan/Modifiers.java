@@ -2,10 +2,11 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.algebra.Expression;
-import java.util.List;
 import dev.hindsight.engine.Plan;
+import dev.hindsight.functions.Evaluator;
+import java.util.List;
+
 /** What a subquery's modifiers ask of the rows below them. */
 final class Modifiers {
   private Modifiers() {}
@@ -13,7 +14,8 @@ final class Modifiers {
   static List<Expression> expressions(Algebra modifier) {
     return switch (modifier) {
       case Algebra.Order(_, var keys) -> keys.stream().map(Algebra.SortKey::value).toList();
-      case Algebra.Group(_, _, var aggregates) -> aggregates.stream().flatMap(each -> each.arguments().stream()).toList();
+      case Algebra.Group(_, _, var aggregates) ->
+          aggregates.stream().flatMap(each -> each.arguments().stream()).toList();
       default -> List.of();
     };
   }
@@ -22,11 +24,27 @@ final class Modifiers {
   static Demand below(Algebra modifier, Demand above) {
     Slots read = new Variables.Analysis().mentioned(expressions(modifier));
     return switch (modifier) {
-      case Algebra.Window(_, long offset, long limit) -> new Demand(above.live(), offset == 0 && limit == 1, limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit, above.forgets());
-      case Algebra.Distinct(Algebra.Project(_, var slots)) -> new Demand(Slots.of(slots), true, above.rows(), false);
-      case Algebra.Project(_, var slots) -> new Demand(above.live().and(Slots.of(slots)), above.distinct(), above.rows(), above.forgets());
+      case Algebra.Window(_, long offset, long limit) ->
+          new Demand(
+              above.live(),
+              offset == 0 && limit == 1,
+              limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit,
+              above.forgets());
+      case Algebra.Distinct(Algebra.Project(_, var slots)) ->
+          new Demand(Slots.of(slots), true, above.rows(), false);
+      case Algebra.Project(_, var slots) ->
+          new Demand(
+              above.live().and(Slots.of(slots)), above.distinct(), above.rows(), above.forgets());
       case Algebra.Order _ -> Demand.all(above.live().plus(read), above.distinct());
-      case Algebra.Group(_, var keys, var aggregates) -> new Demand(Slots.of(keys).plus(read), aggregates.stream().allMatch(Modifiers::ignoresRepeats), Long.MAX_VALUE, above.forgets() && keys.isEmpty() && aggregates.stream().allMatch(each -> each.kind() == Aggregate.Kind.COUNT && !each.distinct()));
+      case Algebra.Group(_, var keys, var aggregates) ->
+          new Demand(
+              Slots.of(keys).plus(read),
+              aggregates.stream().allMatch(Modifiers::ignoresRepeats),
+              Long.MAX_VALUE,
+              above.forgets()
+                  && keys.isEmpty()
+                  && aggregates.stream()
+                      .allMatch(each -> each.kind() == Aggregate.Kind.COUNT && !each.distinct()));
       default -> throw new IllegalArgumentException("not a modifier: " + modifier);
     };
   }
@@ -35,17 +53,21 @@ final class Modifiers {
   static Plan apply(Algebra modifier, Plan input, long needed) {
     return switch (modifier) {
       case Algebra.Window(_, long offset, long limit) -> new Plan.Window(input, offset, limit);
-      case Algebra.Distinct(Algebra.Project(_, var slots)) -> new Plan.Distinct(input, Slots.of(slots).toArray());
+      case Algebra.Distinct(Algebra.Project(_, var slots)) ->
+          new Plan.Distinct(input, Slots.of(slots).toArray());
       case Algebra.Order(_, var keys) -> new Plan.Order(input, keys, needed);
-      case Algebra.Group(_, var keys, var aggregates) -> new Plan.Group(input, Slots.of(keys).toArray(), aggregates);
+      case Algebra.Group(_, var keys, var aggregates) ->
+          new Plan.Group(input, Slots.of(keys).toArray(), aggregates);
       default -> input;
     };
   }
 
   private static boolean ignoresRepeats(Aggregate aggregate) {
-    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic) && (aggregate.distinct() || switch (aggregate.kind()) {
-      case MIN, MAX, SAMPLE -> true;
-      case COUNT, SUM, AVG, GROUP_CONCAT -> false;
-    });
+    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic)
+        && (aggregate.distinct()
+            || switch (aggregate.kind()) {
+              case MIN, MAX, SAMPLE -> true;
+              case COUNT, SUM, AVG, GROUP_CONCAT -> false;
+            });
   }
 }

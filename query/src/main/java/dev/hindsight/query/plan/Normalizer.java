@@ -2,14 +2,15 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.algebra.Expression;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.functions.Evaluator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows.
  *
@@ -55,7 +56,8 @@ final class Normalizer {
   static Outline outline(Shape shape) {
     Normalizer normalizer = new Normalizer(shape);
     Block root = normalizer.block(shape.root(), new Context(null, Slots.NONE, Slots.NONE));
-    return new Outline(shape, root, List.copyOf(normalizer.allItems), normalizer.blocks, normalizer.slots);
+    return new Outline(
+        shape, root, List.copyOf(normalizer.allItems), normalizer.blocks, normalizer.slots);
   }
 
   private Block block(Algebra algebra, Context context) {
@@ -85,21 +87,29 @@ final class Normalizer {
   private boolean isConjunctive(Algebra algebra, Operand graph) {
     return switch (algebra) {
       case Algebra.Triple _ -> true;
-      case Algebra.Join(var inputs) -> !inputs.isEmpty() && inputs.stream().allMatch(input -> isConjunctive(input, graph));
-      case Algebra.Filter(var input, var conditions) -> isConjunctive(input, graph) && !analysis.mentioned(conditions).has(graph) && conditions.stream().noneMatch(Normalizer::hasExists);
+      case Algebra.Join(var inputs) ->
+          !inputs.isEmpty() && inputs.stream().allMatch(input -> isConjunctive(input, graph));
+      case Algebra.Filter(var input, var conditions) ->
+          isConjunctive(input, graph)
+              && !analysis.mentioned(conditions).has(graph)
+              && conditions.stream().noneMatch(Normalizer::hasExists);
       default -> false;
     };
   }
 
   private static boolean hasExists(Expression expression) {
-    return expression instanceof Expression.Exists || (expression instanceof Expression.Call call && call.arguments().stream().anyMatch(Normalizer::hasExists));
+    return expression instanceof Expression.Exists
+        || (expression instanceof Expression.Call call
+            && call.arguments().stream().anyMatch(Normalizer::hasExists));
   }
 
   /** Replaces each EXISTS by a new variable, and tells of each. */
   private Expression lower(Expression expression, BiConsumer<Integer, Expression.Exists> marks) {
     return switch (expression) {
       case Operand operand -> operand;
-      case Expression.Call(var function, var arguments) -> new Expression.Call(function, arguments.stream().map(argument -> lower(argument, marks)).toList());
+      case Expression.Call(var function, var arguments) ->
+          new Expression.Call(
+              function, arguments.stream().map(argument -> lower(argument, marks)).toList());
       case Expression.Exists exists -> {
         Operand.Variable mark = fresh();
         marks.accept(mark.slot(), exists);
@@ -111,7 +121,8 @@ final class Normalizer {
   private Operation subquery(Algebra top, Context context) {
     List<Algebra> modifiers = new ArrayList<>();
     Algebra[] rest = {top};
-    BiConsumer<Integer, Expression.Exists> marks = (slot, exists) -> rest[0] = new Algebra.Extend(rest[0], slot, exists);
+    BiConsumer<Integer, Expression.Exists> marks =
+        (slot, exists) -> rest[0] = new Algebra.Extend(rest[0], slot, exists);
     for (boolean more = true; more; ) {
       Algebra modifier = rest[0];
       switch (modifier) {
@@ -120,12 +131,33 @@ final class Normalizer {
         case Algebra.Project(var input, _) -> rest[0] = input;
         case Algebra.Order(var input, var keys) -> {
           rest[0] = input;
-          modifier = new Algebra.Order(input, keys.stream().map(key -> new Algebra.SortKey(lower(key.value(), marks), key.descending())).toList());
+          modifier =
+              new Algebra.Order(
+                  input,
+                  keys.stream()
+                      .map(key -> new Algebra.SortKey(lower(key.value(), marks), key.descending()))
+                      .toList());
           more = false;
         }
         case Algebra.Group(var input, var keys, var aggregates) -> {
           rest[0] = input;
-          modifier = new Algebra.Group(input, keys, aggregates.stream().map(each -> new Aggregate(each.slot(), each.kind(), each.distinct(), each.star(), each.arguments().stream().map(argument -> lower(argument, marks)).toList(), each.separator())).toList());
+          modifier =
+              new Algebra.Group(
+                  input,
+                  keys,
+                  aggregates.stream()
+                      .map(
+                          each ->
+                              new Aggregate(
+                                  each.slot(),
+                                  each.kind(),
+                                  each.distinct(),
+                                  each.star(),
+                                  each.arguments().stream()
+                                      .map(argument -> lower(argument, marks))
+                                      .toList(),
+                                  each.separator()))
+                      .toList());
           more = false;
         }
         default -> {
@@ -140,10 +172,19 @@ final class Normalizer {
   private Operation walk(Algebra.Closure closure, Context context) {
     Slots ends = Slots.NONE.with(closure.from()).with(closure.to());
     Operand from = new Operand.Variable(closure.from());
-    Algebra nodes = new Algebra.Union(List.of(new Algebra.Triple(from, fresh(), fresh()), new Algebra.Triple(fresh(), fresh(), from)));
+    Algebra nodes =
+        new Algebra.Union(
+            List.of(
+                new Algebra.Triple(from, fresh(), fresh()),
+                new Algebra.Triple(fresh(), fresh(), from)));
     Algebra nothing = new Algebra.Join(List.of());
     Context apart = context.apart();
-    return new Operation.Walk(closure, block(closure.step(), apart.knowing(ends)), block(closure.reflexive() ? nodes : closure.step(), apart), block(closure.reflexive() ? nodes : nothing, apart), context.nodes);
+    return new Operation.Walk(
+        closure,
+        block(closure.step(), apart.knowing(ends)),
+        block(closure.reflexive() ? nodes : closure.step(), apart),
+        block(closure.reflexive() ? nodes : nothing, apart),
+        context.nodes);
   }
 
   /** A block in the making. */
@@ -163,7 +204,10 @@ final class Normalizer {
     void flatten(Algebra algebra, Slots outside, Context context) {
       Variables variables = analysis.of(algebra);
       switch (algebra) {
-        case Algebra.Triple(var subject, var predicate, var object) -> add(new Pattern(subject, predicate, object, context.graph), variables.join(Variables.bound(Slots.of(context.graph))));
+        case Algebra.Triple(var subject, var predicate, var object) ->
+            add(
+                new Pattern(subject, predicate, object, context.graph),
+                variables.join(Variables.bound(Slots.of(context.graph))));
         case Algebra.Closure closure -> add(walk(closure, context), variables);
         case Algebra.Join(var inputs) -> {
           Slots earlier = outside;
@@ -172,12 +216,22 @@ final class Normalizer {
             earlier = earlier.plus(analysis.of(input).possible());
           }
         }
-        case Algebra.Union(var inputs) -> add(new Operation.Union(inputs.stream().map(input -> block(input, context)).toList()), variables);
+        case Algebra.Union(var inputs) ->
+            add(
+                new Operation.Union(inputs.stream().map(input -> block(input, context)).toList()),
+                variables);
         case Algebra.Values values -> add(new Operation.Values(values), variables);
-        case Algebra.Service service -> addDependent(new Operation.Service(service), variables, Slots.of(service.endpoint()));
+        case Algebra.Service service ->
+            addDependent(new Operation.Service(service), variables, Slots.of(service.endpoint()));
         case Algebra.Graph(var name, var input) -> graph(name, input, outside, context);
-        case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) -> flatten(input, outside, context);
-        case Algebra.Project _, Algebra.Group _, Algebra.Order _, Algebra.Distinct _, Algebra.Window _ -> add(subquery(algebra, context), variables);
+        case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) ->
+            flatten(input, outside, context);
+        case Algebra.Project _,
+            Algebra.Group _,
+            Algebra.Order _,
+            Algebra.Distinct _,
+            Algebra.Window _ ->
+            add(subquery(algebra, context), variables);
         case Algebra.LeftJoin(var left, _, _) -> tail(algebra, left, outside, context);
         case Algebra.Minus(var left, _) -> tail(algebra, left, outside, context);
         case Algebra.Filter(var left, _) -> tail(algebra, left, outside, context);
@@ -190,12 +244,23 @@ final class Normalizer {
       Variables added = analysis.added(algebra);
       Slots visible = outside.minus(context.substituted);
       if (added.mentioned().minus(left.certain()).meets(visible)) {
-        add(new Operation.Union(List.of(block(algebra, new Context(context.graph, context.substituted, context.substituted)))), analysis.of(algebra));
+        add(
+            new Operation.Union(
+                List.of(
+                    block(
+                        algebra,
+                        new Context(context.graph, context.substituted, context.substituted)))),
+            analysis.of(algebra));
         return;
       }
-      if (algebra instanceof Algebra.Extend extend && !visible.isEmpty() && !hasExists(extend.value()) && !Evaluator.isDeterministic(extend.value())) {
+      if (algebra instanceof Algebra.Extend extend
+          && !visible.isEmpty()
+          && !hasExists(extend.value())
+          && !Evaluator.isDeterministic(extend.value())) {
         // Each of its solutions draws one value, however many rows it joins.
-        add(new Operation.Subquery(block(algebra, context.apart()), List.of()), analysis.of(algebra));
+        add(
+            new Operation.Subquery(block(algebra, context.apart()), List.of()),
+            analysis.of(algebra));
         return;
       }
       flatten(operand, outside, context);
@@ -210,16 +275,31 @@ final class Normalizer {
         case Algebra.Minus(_, var right) -> {
           Variables others = analysis.of(right);
           if (left.certain().meets(others.certain())) {
-            addTail(new Operation.Exists(block(right, context.apart()), fresh().slot(), false), added, left);
+            addTail(
+                new Operation.Exists(block(right, context.apart()), fresh().slot(), false),
+                added,
+                left);
           } else if (left.possible().meets(others.possible())) {
-            addTail(new Operation.Minus(block(right, context.apart()), left.possible().and(others.possible())), added, left);
+            addTail(
+                new Operation.Minus(
+                    block(right, context.apart()), left.possible().and(others.possible())),
+                added,
+                left);
           }
         }
-        case Algebra.Filter(_, var conditions) -> conditions.forEach(condition -> test(condition, left, context));
+        case Algebra.Filter(_, var conditions) ->
+            conditions.forEach(condition -> test(condition, left, context));
         case Algebra.Extend(_, int slot, var value) -> {
           Expression plain = withMarks(value, left, context);
           Slots target = Slots.NONE.with(slot);
-          addTail(new Operation.Assign(slot, plain), new Variables(added.certain(), target, target.plus(analysis.mentioned(List.of(plain))), Slots.NONE), left);
+          addTail(
+              new Operation.Assign(slot, plain),
+              new Variables(
+                  added.certain(),
+                  target,
+                  target.plus(analysis.mentioned(List.of(plain))),
+                  Slots.NONE),
+              left);
         }
         default -> throw new IllegalArgumentException("it has no left operand: " + algebra);
       }
@@ -229,15 +309,28 @@ final class Normalizer {
       boolean negated = condition instanceof Expression.Call call && call.function().equals("!");
       Expression inner = negated ? ((Expression.Call) condition).arguments().getFirst() : condition;
       if (inner instanceof Expression.Exists(Algebra pattern)) {
-        addTail(new Operation.Exists(block(pattern, context.substituting(left)), fresh().slot(), !negated), Variables.reading(analysis.of(pattern).mentioned()), left);
+        addTail(
+            new Operation.Exists(
+                block(pattern, context.substituting(left)), fresh().slot(), !negated),
+            Variables.reading(analysis.of(pattern).mentioned()),
+            left);
       } else {
         Expression plain = withMarks(condition, left, context);
-        addTail(new Operation.Test(plain), Variables.reading(analysis.mentioned(List.of(plain))), left);
+        addTail(
+            new Operation.Test(plain), Variables.reading(analysis.mentioned(List.of(plain))), left);
       }
     }
 
     private Expression withMarks(Expression expression, Variables left, Context context) {
-      return lower(expression, (mark, exists) -> addTail(new Operation.Exists(block(exists.pattern(), context.substituting(left)), mark, null), Variables.bound(Slots.NONE.with(mark)).join(Variables.reading(analysis.of(exists.pattern()).mentioned())), left));
+      return lower(
+          expression,
+          (mark, exists) ->
+              addTail(
+                  new Operation.Exists(
+                      block(exists.pattern(), context.substituting(left)), mark, null),
+                  Variables.bound(Slots.NONE.with(mark))
+                      .join(Variables.reading(analysis.of(exists.pattern()).mentioned())),
+                  left));
     }
 
     private void graph(Operand name, Algebra input, Slots outside, Context context) {
@@ -251,12 +344,25 @@ final class Normalizer {
       if (name instanceof Operand.Variable(int slot)) {
         add(new Operation.GraphNames(slot), named);
       }
-      Block anyTriple = block(new Algebra.Triple(fresh(), fresh(), fresh()), new Context(name, Slots.NONE, Slots.NONE));
-      addTail(new Operation.Exists(anyTriple, fresh().slot(), true), Variables.reading(named.certain()), named);
+      Block anyTriple =
+          block(
+              new Algebra.Triple(fresh(), fresh(), fresh()),
+              new Context(name, Slots.NONE, Slots.NONE));
+      addTail(
+          new Operation.Exists(anyTriple, fresh().slot(), true),
+          Variables.reading(named.certain()),
+          named);
       if (name instanceof Operand.Variable(int slot)) {
         int parameter = parameters++;
-        Block body = block(input, new Context(new Operand.Parameter(parameter), context.substituted, context.substituted));
-        addDependent(new Operation.PerGraph(slot, parameter, body), analysis.of(input).join(Variables.reading(named.certain())), named.certain());
+        Block body =
+            block(
+                input,
+                new Context(
+                    new Operand.Parameter(parameter), context.substituted, context.substituted));
+        addDependent(
+            new Operation.PerGraph(slot, parameter, body),
+            analysis.of(input).join(Variables.reading(named.certain())),
+            named.certain());
       } else {
         flatten(input, outside, new Context(name, context.substituted, context.substituted));
       }
@@ -271,17 +377,23 @@ final class Normalizer {
       append(operation, variables, variables.mentioned().and(left.certain()), unsure, unsure);
     }
 
-    /** Adds an operand of a join that runs after whatever has so far been able to bind its inputs. */
+    /**
+     * Adds an operand of a join that runs after whatever has so far been able to bind its inputs.
+     */
     private void addDependent(Operation operation, Variables variables, Slots inputs) {
       append(operation, variables, Slots.NONE, inputs, Slots.NONE);
     }
 
-    private void append(Operation operation, Variables variables, Slots needs, Slots follows, Slots ownFragile) {
+    private void append(
+        Operation operation, Variables variables, Slots needs, Slots follows, Slots ownFragile) {
       boolean repeatable = isRepeatable(operation);
       Slots after = Slots.NONE;
       for (int position = 0; position < items.size(); position++) {
         Item earlier = items.get(position);
-        if (!repeatable || !earlier.repeatable() || earlier.variables().possible().meets(follows) || fragile.get(position).meets(variables.possible())) {
+        if (!repeatable
+            || !earlier.repeatable()
+            || earlier.variables().possible().meets(follows)
+            || fragile.get(position).meets(variables.possible())) {
           after = after.with(position);
         }
       }

@@ -2,21 +2,40 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
+
 /** What one item of a {@link Block} does. */
-sealed interface Operation permits Pattern, Operation.Walk, Operation.Test, Operation.Assign, Operation.Extension, Operation.Exists, Operation.Minus, Operation.Union, Operation.Values, Operation.Subquery, Operation.Service, Operation.GraphNames, Operation.PerGraph {
+sealed interface Operation
+    permits Pattern,
+        Operation.Walk,
+        Operation.Test,
+        Operation.Assign,
+        Operation.Extension,
+        Operation.Exists,
+        Operation.Minus,
+        Operation.Union,
+        Operation.Values,
+        Operation.Subquery,
+        Operation.Service,
+        Operation.GraphNames,
+        Operation.PerGraph {
   /**
    * A path's closure.
    *
    * @param starts binds the closure's {@code from} to each term that a walk can start from
-   * @param membership for a walk of no steps between variables: matches if {@code from} is in the graph
+   * @param membership for a walk of no steps between variables: matches if {@code from} is in the
+   *     graph
    * @param nodes variables that need no such check
    */
-  record Walk(Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes) implements Operation {
+  record Walk(Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes)
+      implements Operation {
     boolean checks(Operand start) {
-      return closure.reflexive() && closure.subject() instanceof Operand.Variable && closure.object() instanceof Operand.Variable && !nodes.has(start);
+      return closure.reflexive()
+          && closure.subject() instanceof Operand.Variable
+          && closure.object() instanceof Operand.Variable
+          && !nodes.has(start);
     }
   }
 

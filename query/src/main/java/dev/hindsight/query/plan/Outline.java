@@ -1,13 +1,17 @@
 package dev.hindsight.query.plan;
 
-import java.util.stream.Collectors;
 import dev.hindsight.algebra.Expression;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Term;
-/** A shape as blocks of items: what planners order. Immutable, so make one for each shape and keep it. */
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shape as blocks of items: what planners order. Immutable, so make one for each shape and keep
+ * it.
+ */
 public final class Outline {
   private final Shape shape;
   private final Block root;
@@ -46,8 +50,15 @@ public final class Outline {
   /** The item in words, with no query's constants. */
   public String describe(int item) {
     return switch (items.get(item).operation()) {
-      case Pattern(var subject, var predicate, var object, var graph) -> (graph == null ? "" : "GRAPH " + text(graph) + " ") + text(subject) + " " + text(predicate) + " " + text(object);
-      case Operation.Walk walk -> "PATH " + text(walk.closure().subject()) + " to " + text(walk.closure().object());
+      case Pattern(var subject, var predicate, var object, var graph) ->
+          (graph == null ? "" : "GRAPH " + text(graph) + " ")
+              + text(subject)
+              + " "
+              + text(predicate)
+              + " "
+              + text(object);
+      case Operation.Walk walk ->
+          "PATH " + text(walk.closure().subject()) + " to " + text(walk.closure().object());
       case Operation.Test(var condition) -> "FILTER " + text(condition);
       case Operation.Assign(int slot, var value) -> "BIND " + text(value) + " AS ?v" + slot;
       case Operation.Extension _ -> "OPTIONAL";
@@ -93,7 +104,10 @@ public final class Outline {
       case Operand.Variable(int slot) -> "?v" + slot;
       case Operand.Parameter(int index) -> "$" + (index + 1);
       case Operand.Constant(Term term) -> term.toString();
-      case Expression.Call(var function, var arguments) -> arguments.stream().map(Outline::text).collect(Collectors.joining(", ", function + "(", ")"));
+      case Expression.Call(var function, var arguments) ->
+          arguments.stream()
+              .map(Outline::text)
+              .collect(Collectors.joining(", ", function + "(", ")"));
       case Expression.Exists _ -> "EXISTS";
     };
   }

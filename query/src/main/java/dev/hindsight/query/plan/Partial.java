@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A block planned up to some item.
  *
@@ -12,7 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param cells the values that it sends back for each row
  * @param nested the plans of the last item's own blocks
  */
-record Partial(Block block, Slots placed, Flow flow, @Nullable Site site, double settledMicros, double sharing, int cells, @Nullable Partial previous, Choices.@Nullable Move move, List<Partial> nested) {
+record Partial(
+    Block block,
+    Slots placed,
+    Flow flow,
+    @Nullable Site site,
+    double settledMicros,
+    double sharing,
+    int cells,
+    @Nullable Partial previous,
+    Choices.@Nullable Move move,
+    List<Partial> nested) {
   static Partial start(Block block, Flow flow) {
     return new Partial(block, Slots.NONE, flow, null, 0, 1, 0, null, null, List.of());
   }

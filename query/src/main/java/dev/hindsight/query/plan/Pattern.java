@@ -1,14 +1,16 @@
 package dev.hindsight.query.plan;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A triple pattern.
  *
  * @param graph null for the default graph
  */
-public record Pattern(Operand subject, Operand predicate, Operand object, @Nullable Operand graph) implements Operation {
+public record Pattern(Operand subject, Operand predicate, Operand object, @Nullable Operand graph)
+    implements Operation {
   Slots variables() {
     return Slots.of(subject, predicate, object, graph);
   }

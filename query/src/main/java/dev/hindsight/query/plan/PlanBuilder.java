@@ -1,18 +1,20 @@
 package dev.hindsight.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Algebra;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.engine.fragment.Fragment;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.engine.Plan;
+import dev.hindsight.engine.fragment.Fragment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** Turns choices into a plan for one catalog: it forms fragments, and drops what nothing reads. */
 public final class PlanBuilder {
   /** How much is left to the stores. */
@@ -37,7 +39,10 @@ public final class PlanBuilder {
     }
 
     Bound after(Item item) {
-      return new Bound(certain.plus(item.variables().certain()), possible.plus(item.variables().possible()), false);
+      return new Bound(
+          certain.plus(item.variables().certain()),
+          possible.plus(item.variables().possible()),
+          false);
     }
 
     Bound without(Slots slots) {
@@ -71,9 +76,14 @@ public final class PlanBuilder {
     slots = keySlot + 1;
   }
 
-  public static Built build(Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
+  public static Built build(
+      Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
     PlanBuilder builder = new PlanBuilder(outline, choices, sources, mode, leaves);
-    Plan plan = builder.block(outline.root(), Bound.NOTHING, new Demand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
+    Plan plan =
+        builder.block(
+            outline.root(),
+            Bound.NOTHING,
+            new Demand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
     return new Built(plan, builder.slots);
   }
 
@@ -89,7 +99,12 @@ public final class PlanBuilder {
       stages.add(stage(new Plan.Bind(aside, new Operand.Variable(slot)), slot));
       merges.add(stage(new Plan.Bind(slot, new Operand.Variable(aside)), aside));
     }
-    stages.add(stage(stages(block, parts(block, entry.without(hidden)), Demand.all(demand.live().plus(hidden), demand.distinct()))));
+    stages.add(
+        stage(
+            stages(
+                block,
+                parts(block, entry.without(hidden)),
+                Demand.all(demand.live().plus(hidden), demand.distinct()))));
     stages.addAll(merges);
     return new Plan.Sequence(stages);
   }
@@ -102,16 +117,22 @@ public final class PlanBuilder {
     Site open = null;
     for (Choices.Move move : moves) {
       Item item = block.items().get(move.position());
-      if (placed.has(move.position()) || !placed.containsAll(item.after()) || !bound.certain.containsAll(item.needs()) || !Planner.methods(item, bound.certain, bound.possible).contains(move.method())) {
-        throw new IllegalArgumentException("these choices are not legal for shape " + outline.shape().id());
+      if (placed.has(move.position())
+          || !placed.containsAll(item.after())
+          || !bound.certain.containsAll(item.needs())
+          || !Planner.methods(item, bound.certain, bound.possible).contains(move.method())) {
+        throw new IllegalArgumentException(
+            "these choices are not legal for shape " + outline.shape().id());
       }
       boolean whole = Planner.sendsAll(item, move.method());
-      Site longer = open == null || !whole ? null : open.extend(item, bound.certain, bound.possible, sources);
+      Site longer =
+          open == null || !whole ? null : open.extend(item, bound.certain, bound.possible, sources);
       if (longer != null) {
         parts.getLast().moves.add(move);
         open = longer;
       } else {
-        boolean travels = shipped == null && (mode == Mode.FRAGMENTS || item.operation() instanceof Pattern);
+        boolean travels =
+            shipped == null && (mode == Mode.FRAGMENTS || item.operation() instanceof Pattern);
         Site site = travels ? Site.start(item, bound.certain, sources) : null;
         parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
         open = mode == Mode.FRAGMENTS && whole ? site : null;
@@ -120,7 +141,8 @@ public final class PlanBuilder {
       bound = bound.after(item);
     }
     if (moves.size() != block.items().size()) {
-      throw new IllegalArgumentException("these choices leave out items of shape " + outline.shape().id());
+      throw new IllegalArgumentException(
+          "these choices leave out items of shape " + outline.shape().id());
     }
     return parts;
   }
@@ -132,11 +154,22 @@ public final class PlanBuilder {
     for (int at = parts.size() - 1; at >= 0; at--) {
       Part part = parts.get(at);
       Slots mentioned = mentioned(block, part);
-      Demand own = part.before.unit ? new Demand(live, distinct, demand.rows(), demand.forgets()) : Demand.all(live, distinct);
+      Demand own =
+          part.before.unit
+              ? new Demand(live, distinct, demand.rows(), demand.forgets())
+              : Demand.all(live, distinct);
       Choices.Move first = part.moves.getFirst();
       Item item = block.items().get(first.position());
-      Plan plan = part.site == null ? item(item, first.method(), part.before, own) : remote(block, part, part.site, own);
-      stages[at] = new Plan.Stage(plan, part.moves.size() == 1 ? item.id() : Plan.Stage.UNCOUNTED, mentioned.minus(live).toArray(), anchor(block, parts, at));
+      Plan plan =
+          part.site == null
+              ? item(item, first.method(), part.before, own)
+              : remote(block, part, part.site, own);
+      stages[at] =
+          new Plan.Stage(
+              plan,
+              part.moves.size() == 1 ? item.id() : Plan.Stage.UNCOUNTED,
+              mentioned.minus(live).toArray(),
+              anchor(block, parts, at));
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
@@ -152,7 +185,8 @@ public final class PlanBuilder {
     }
     Slots keys = Planner.keys(item, part.moves.getFirst().method(), part.before.possible);
     for (int earlier = 0; earlier < at; earlier++) {
-      if (parts.get(earlier).before.certain.containsAll(keys) && parts.get(earlier).moves.getFirst().rows() <= 2 * rows + 32) {
+      if (parts.get(earlier).before.certain.containsAll(keys)
+          && parts.get(earlier).moves.getFirst().rows() <= 2 * rows + 32) {
         return earlier;
       }
     }
@@ -177,30 +211,72 @@ public final class PlanBuilder {
     }
     // A triple held by two stores counts once, which can only be seen from all of its terms.
     boolean overlaps = Long.bitCount(site.stores()) > 1 && !demand.distinct();
-    Slots outputs = (overlaps ? bindable : bindable.and(demand.live().plus(part.before.possible))).minus(settled);
+    Slots outputs =
+        (overlaps ? bindable : bindable.and(demand.live().plus(part.before.possible)))
+            .minus(settled);
 
     shipped = Slots.NONE;
     Demand wanted = Demand.all(outputs, demand.distinct());
-    Plan plan = inner.size() == 1 ? item(item, first.method(), inner.getFirst().before, wanted) : stages(block, inner, wanted);
-    Fragment fragment = new Fragment(plan, slots + 1, outline.items(), requireNonNull(shipped).toArray(), keys.toArray(), outputs.toArray(), demand.distinct() && !outputs.containsAll(bindable.minus(settled)));
+    Plan plan =
+        inner.size() == 1
+            ? item(item, first.method(), inner.getFirst().before, wanted)
+            : stages(block, inner, wanted);
+    Fragment fragment =
+        new Fragment(
+            plan,
+            slots + 1,
+            outline.items(),
+            requireNonNull(shipped).toArray(),
+            keys.toArray(),
+            outputs.toArray(),
+            demand.distinct() && !outputs.containsAll(bindable.minus(settled)));
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
-    return new Plan.External(leaves.remote(new Leaves.Dispatch(fragment, site.stores(), route, keySlot, inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(), demand.rows(), demand.forgets())));
+    return new Plan.External(
+        leaves.remote(
+            new Leaves.Dispatch(
+                fragment,
+                site.stores(),
+                route,
+                keySlot,
+                inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
+                demand.rows(),
+                demand.forgets())));
   }
 
   private Plan overlay(Pattern pattern) {
-    List<Operand> places = Stream.of(pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph()).filter(Objects::nonNull).toList();
+    List<Operand> places =
+        Stream.of(pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph())
+            .filter(Objects::nonNull)
+            .toList();
     int[] quad = IntStream.range(slots, slots + 4).toArray();
     slots += quad.length;
     List<Operand> copies = Arrays.stream(quad).<Operand>mapToObj(Operand.Variable::new).toList();
     Pattern stored = new Pattern(copies.get(0), copies.get(1), copies.get(2), copies.get(3));
-    Fragment fragment = new Fragment(new Plan.Match(copies.get(0), copies.get(1), copies.get(2), copies.get(3), false), slots + 1, 0, new int[0], quad, quad, false);
+    Fragment fragment =
+        new Fragment(
+            new Plan.Match(copies.get(0), copies.get(1), copies.get(2), copies.get(3), false),
+            slots + 1,
+            0,
+            new int[0],
+            quad,
+            quad,
+            false);
     List<Plan.Stage> stages = new ArrayList<>();
     for (int i = 0; i < places.size(); i++) {
       stages.add(stage(new Plan.Bind(quad[i], places.get(i))));
     }
-    var dispatch = new Leaves.Dispatch(fragment, sources.layout().allStores(), stored, keySlot, Plan.Stage.UNCOUNTED, Long.MAX_VALUE, false);
-    stages.add(stage(new Plan.External(leaves.overlay(dispatch, pattern.graph() != null, slots++))));
+    var dispatch =
+        new Leaves.Dispatch(
+            fragment,
+            sources.layout().allStores(),
+            stored,
+            keySlot,
+            Plan.Stage.UNCOUNTED,
+            Long.MAX_VALUE,
+            false);
+    stages.add(
+        stage(new Plan.External(leaves.overlay(dispatch, pattern.graph() != null, slots++))));
     for (int i = 0; i < places.size(); i++) {
       if (places.get(i) instanceof Operand.Variable(int slot)) {
         stages.add(stage(new Plan.Bind(slot, copies.get(i))));
@@ -216,26 +292,55 @@ public final class PlanBuilder {
     return switch (item.operation()) {
       case Pattern(var subject, var predicate, var object, var graph) -> {
         Stream.of(subject, predicate, object, graph).filter(Objects::nonNull).forEach(this::noted);
-        yield new Plan.Match(subject, predicate, object, graph, demand.distinct() && !demand.live().meets(item.variables().possible().minus(bound.certain)));
+        yield new Plan.Match(
+            subject,
+            predicate,
+            object,
+            graph,
+            demand.distinct()
+                && !demand.live().meets(item.variables().possible().minus(bound.certain)));
       }
       case Operation.Walk walk -> walk(walk, method);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
-      case Operation.Exists(Block pattern, int mark, var keep) -> exists(block(pattern, many, Demand.all(Slots.NONE, true)), mark, keep);
-      case Operation.Minus(Block right, Slots shared) -> new Plan.Minus(new Plan.Distinct(block(right, Bound.NOTHING, Demand.all(shared, true)), shared.toArray()), shared.toArray());
-      case Operation.Union(var branches) -> new Plan.Union(branches.stream().map(branch -> block(branch, bound, new Demand(demand.live(), demand.distinct(), demand.rows(), false))).toList());
+      case Operation.Exists(Block pattern, int mark, var keep) ->
+          exists(block(pattern, many, Demand.all(Slots.NONE, true)), mark, keep);
+      case Operation.Minus(Block right, Slots shared) ->
+          new Plan.Minus(
+              new Plan.Distinct(
+                  block(right, Bound.NOTHING, Demand.all(shared, true)), shared.toArray()),
+              shared.toArray());
+      case Operation.Union(var branches) ->
+          new Plan.Union(
+              branches.stream()
+                  .map(
+                      branch ->
+                          block(
+                              branch,
+                              bound,
+                              new Demand(demand.live(), demand.distinct(), demand.rows(), false)))
+                  .toList());
       case Operation.Values(Algebra.Values(var columns, var rows)) -> {
         rows.forEach(row -> row.forEach(this::noted));
         yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
       }
       case Operation.Subquery subquery -> {
         Slots visible = item.variables().possible().and(demand.live().plus(bound.possible));
-        yield bound.unit ? subquery(subquery, 0, new Demand(visible, demand.distinct(), demand.rows(), demand.forgets()), Long.MAX_VALUE) : new Plan.HashJoin(subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE), visible.toArray());
+        yield bound.unit
+            ? subquery(
+                subquery,
+                0,
+                new Demand(visible, demand.distinct(), demand.rows(), demand.forgets()),
+                Long.MAX_VALUE)
+            : new Plan.HashJoin(
+                subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+                visible.toArray());
       }
       case Operation.Service(var service) -> new Plan.External(leaves.service(service));
       case Operation.GraphNames(int slot) -> new Plan.External(leaves.graphNames(slot));
-      case Operation.PerGraph(int slot, int parameter, Block body) -> new Plan.ForEach(slot, parameter, block(body, many, all));
+      case Operation.PerGraph(int slot, int parameter, Block body) ->
+          new Plan.ForEach(slot, parameter, block(body, many, all));
     };
   }
 
@@ -246,11 +351,12 @@ public final class PlanBuilder {
     Algebra modifier = subquery.modifiers().get(depth);
     Modifiers.expressions(modifier).forEach(this::noted);
     Demand below = Modifiers.below(modifier, demand);
-    long neededBelow = switch (modifier) {
-      case Algebra.Window _ -> below.rows();
-      case Algebra.Project _ -> needed;
-      default -> Long.MAX_VALUE;
-    };
+    long neededBelow =
+        switch (modifier) {
+          case Algebra.Window _ -> below.rows();
+          case Algebra.Project _ -> needed;
+          default -> Long.MAX_VALUE;
+        };
     return Modifiers.apply(modifier, subquery(subquery, depth + 1, below, neededBelow), needed);
   }
 
@@ -262,18 +368,40 @@ public final class PlanBuilder {
     Operand.Variable origin = new Operand.Variable(from);
     List<Plan.Stage> stages = new ArrayList<>();
     if (method == Choices.Method.FETCH) {
-      Plan starts = new Plan.Distinct(block(walk.starts(), Bound.NOTHING, Demand.all(Slots.of(origin), true)), new int[] {from});
+      Plan starts =
+          new Plan.Distinct(
+              block(walk.starts(), Bound.NOTHING, Demand.all(Slots.of(origin), true)),
+              new int[] {from});
       stages.add(stage(new Plan.HashJoin(starts, new int[] {from})));
       stages.add(stage(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
     } else if (walk.checks(path.subject())) {
       stages.add(stage(new Plan.Bind(from, path.subject())));
-      stages.add(stage(exists(block(walk.membership(), Bound.only(from), Demand.all(Slots.NONE, true)), slots++, true), from));
+      stages.add(
+          stage(
+              exists(
+                  block(walk.membership(), Bound.only(from), Demand.all(Slots.NONE, true)),
+                  slots++,
+                  true),
+              from));
     }
     stages.add(stage(new Plan.Bind(start, noted(path.subject()))));
     stages.add(stage(new Plan.Bind(end, noted(path.object()))));
-    Plan step = block(walk.step(), Bound.only(path.from()), Demand.all(Slots.NONE.with(path.from()).with(path.to()), true));
-    stages.add(stage(new Plan.Closure(start, end, step, path.from(), path.to(), path.reflexive(), path.transitive()), start));
-    stages.add(stage(path.object() instanceof Operand.Variable(int slot) ? new Plan.Bind(slot, new Operand.Variable(end)) : new Plan.Sequence(List.of()), end));
+    Plan step =
+        block(
+            walk.step(),
+            Bound.only(path.from()),
+            Demand.all(Slots.NONE.with(path.from()).with(path.to()), true));
+    stages.add(
+        stage(
+            new Plan.Closure(
+                start, end, step, path.from(), path.to(), path.reflexive(), path.transitive()),
+            start));
+    stages.add(
+        stage(
+            path.object() instanceof Operand.Variable(int slot)
+                ? new Plan.Bind(slot, new Operand.Variable(end))
+                : new Plan.Sequence(List.of()),
+            end));
     return new Plan.Sequence(stages);
   }
 
@@ -283,7 +411,11 @@ public final class PlanBuilder {
       return exists;
     }
     Expression marked = new Operand.Variable(mark);
-    return new Plan.Sequence(List.of(stage(exists), stage(new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
+    return new Plan.Sequence(
+        List.of(
+            stage(exists),
+            stage(
+                new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
   }
 
   /** Notes the parameters that a fragment will need. */
@@ -297,10 +429,13 @@ public final class PlanBuilder {
   }
 
   private static Slots mentioned(Block block, Part part) {
-    return part.moves.stream().map(move -> block.items().get(move.position()).variables().mentioned()).reduce(Slots.NONE, Slots::plus);
+    return part.moves.stream()
+        .map(move -> block.items().get(move.position()).variables().mentioned())
+        .reduce(Slots.NONE, Slots::plus);
   }
 
   private static Plan.Stage stage(Plan plan, int... dead) {
-    return new Plan.Stage(plan, Plan.Stage.UNCOUNTED, dead.length == 0 ? NONE_DEAD : dead, Integer.MAX_VALUE);
+    return new Plan.Stage(
+        plan, Plan.Stage.UNCOUNTED, dead.length == 0 ? NONE_DEAD : dead, Integer.MAX_VALUE);
   }
 }

@@ -1,15 +1,16 @@
 package dev.hindsight.query.plan;
 
-import java.util.ArrayList;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.hindsight.algebra.Operand;
 import java.util.random.RandomGenerator;
+
 /**
  * Orders the items of each block, by dynamic programming over the sets of items placed. Only the
  * most promising sets of each size are kept, so a block of a few items is searched in full and one
@@ -35,33 +36,55 @@ public final class Planner {
   private final CostModel model;
   private final Policy policy;
 
-  private Planner(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+  private Planner(
+      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
     Sources sources = new Sources(outline, catalog, -1L, true);
-    model = new CostModel(sources, new Cardinalities(outline, catalog, shapeClass, sources), estimates, this::plan);
+    model =
+        new CostModel(
+            sources,
+            new Cardinalities(outline, catalog, shapeClass, sources),
+            estimates,
+            this::plan);
     this.policy = policy;
   }
 
   /** The cheapest plan found. With {@link Estimates#CATALOG}, the baseline. */
-  public static Choices choose(Outline outline, Catalog catalog, long shapeClass, Estimates estimates) {
+  public static Choices choose(
+      Outline outline, Catalog catalog, long shapeClass, Estimates estimates) {
     return search(outline, catalog, shapeClass, estimates, Planner::sensible);
   }
 
   /** The same orders and methods, with new predictions. */
-  public static Choices cost(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
-    return search(outline, catalog, shapeClass, estimates, (plan, _) -> {
-      Choices.Move move = fixed.blocks().get(plan.block().id()).get(plan.placed().size());
-      return List.of(new Option(move.position(), move.method()));
-    });
+  public static Choices cost(
+      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
+    return search(
+        outline,
+        catalog,
+        shapeClass,
+        estimates,
+        (plan, _) -> {
+          Choices.Move move = fixed.blocks().get(plan.block().id()).get(plan.placed().size());
+          return List.of(new Option(move.position(), move.method()));
+        });
   }
 
   /** Any legal plan, for showing that plans never change answers. */
   public static Choices random(Outline outline, Catalog catalog, RandomGenerator random) {
-    return search(outline, catalog, 0, (_, _) -> Math.exp(random.nextGaussian()), (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
+    return search(
+        outline,
+        catalog,
+        0,
+        (_, _) -> Math.exp(random.nextGaussian()),
+        (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
   }
 
-  private static Choices search(Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
-    Partial best = new Planner(outline, catalog, shapeClass, estimates, policy).plan(outline.root(), Flow.unit(outline.slots()));
-    List<List<Choices.Move>> blocks = new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
+  private static Choices search(
+      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+    Partial best =
+        new Planner(outline, catalog, shapeClass, estimates, policy)
+            .plan(outline.root(), Flow.unit(outline.slots()));
+    List<List<Choices.Move>> blocks =
+        new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
     best.collect(blocks);
     return new Choices(List.copyOf(blocks), best.micros());
   }
@@ -70,8 +93,10 @@ public final class Planner {
   static List<Choices.Method> methods(Item item, Slots certain, Slots possible) {
     return switch (item.operation()) {
       case Operation.Walk walk -> Walks.methods(walk, certain);
-      case Pattern pattern when possible.has(pattern.subject()) && possible.has(pattern.object()) -> List.of(Choices.Method.values());
-      case Pattern pattern when possible.has(pattern.subject()) || possible.has(pattern.object()) -> List.of(Choices.Method.BIND, Choices.Method.FETCH);
+      case Pattern pattern when possible.has(pattern.subject()) && possible.has(pattern.object()) ->
+          List.of(Choices.Method.values());
+      case Pattern pattern when possible.has(pattern.subject()) || possible.has(pattern.object()) ->
+          List.of(Choices.Method.BIND, Choices.Method.FETCH);
       default -> List.of(Choices.Method.BIND);
     };
   }
@@ -89,12 +114,13 @@ public final class Planner {
   static Slots keys(Item item, Choices.Method method, Slots possible) {
     Slots bound = item.variables().mentioned().and(possible);
     return switch (item.operation()) {
-      case Pattern pattern -> switch (method) {
-        case BIND -> bound;
-        case BIND_SUBJECT -> bound.minus(Slots.of(pattern.object()));
-        case BIND_OBJECT -> bound.minus(Slots.of(pattern.subject()));
-        case FETCH -> bound.minus(Slots.of(pattern.subject(), pattern.object()));
-      };
+      case Pattern pattern ->
+          switch (method) {
+            case BIND -> bound;
+            case BIND_SUBJECT -> bound.minus(Slots.of(pattern.object()));
+            case BIND_OBJECT -> bound.minus(Slots.of(pattern.subject()));
+            case FETCH -> bound.minus(Slots.of(pattern.subject(), pattern.object()));
+          };
       case Operation.Subquery _, Operation.Values _, Operation.Minus _ -> Slots.NONE;
       default -> bound;
     };
@@ -106,7 +132,12 @@ public final class Planner {
     for (Item item : block.items()) {
       mentioned = mentioned.plus(item.variables().mentioned());
     }
-    var situation = new Situation(block.id(), entry.certain().and(mentioned), entry.possible().and(mentioned), Math.getExponent(entry.rows()) / 2);
+    var situation =
+        new Situation(
+            block.id(),
+            entry.certain().and(mentioned),
+            entry.possible().and(mentioned),
+            Math.getExponent(entry.rows()) / 2);
     Partial best = planned.get(situation);
     if (best == null) {
       best = search(block, entry, situation.possible.fingerprint());
@@ -124,7 +155,8 @@ public final class Planner {
       for (Partial plan : level) {
         for (Option option : policy.consider(plan, legal(plan))) {
           Partial longer = model.append(plan, option.position, option.method, entryKey);
-          bySet.merge(longer.placed(), longer, (old, other) -> promise(other) < promise(old) ? other : old);
+          bySet.merge(
+              longer.placed(), longer, (old, other) -> promise(other) < promise(old) ? other : old);
         }
       }
       level = new ArrayList<>(bySet.values());
@@ -135,7 +167,10 @@ public final class Planner {
   }
 
   private static double promise(Partial plan) {
-    return plan.micros() + (plan.placed().size() == plan.block().items().size() ? 0 : plan.flow().rows() * PENDING_ROW_MICROS);
+    return plan.micros()
+        + (plan.placed().size() == plan.block().items().size()
+            ? 0
+            : plan.flow().rows() * PENDING_ROW_MICROS);
   }
 
   private static List<Option> legal(Partial plan) {
@@ -143,7 +178,9 @@ public final class Planner {
     Flow flow = plan.flow();
     for (int position = 0; position < plan.block().items().size(); position++) {
       Item item = plan.block().items().get(position);
-      if (!plan.placed().has(position) && plan.placed().containsAll(item.after()) && flow.certain().containsAll(item.needs())) {
+      if (!plan.placed().has(position)
+          && plan.placed().containsAll(item.after())
+          && flow.certain().containsAll(item.needs())) {
         for (Choices.Method method : methods(item, flow.certain(), flow.possible())) {
           options.add(new Option(position, method));
         }
@@ -152,7 +189,9 @@ public final class Planner {
     return options;
   }
 
-  /** A filter that can run does. A scan that joins nothing bound waits while anything else can run. */
+  /**
+   * A filter that can run does. A scan that joins nothing bound waits while anything else can run.
+   */
   private static List<Option> sensible(Partial plan, List<Option> legal) {
     List<Option> anchored = new ArrayList<>(legal.size());
     for (Option option : legal) {
@@ -160,7 +199,9 @@ public final class Planner {
       if (item.isEager()) {
         return List.of(option);
       }
-      boolean scans = item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _) && !item.variables().mentioned().meets(plan.flow().possible());
+      boolean scans =
+          item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _)
+              && !item.variables().mentioned().meets(plan.flow().possible());
       if (!scans || plan.placed().isEmpty()) {
         anchored.add(option);
       }

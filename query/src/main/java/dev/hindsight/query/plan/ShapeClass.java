@@ -1,12 +1,13 @@
 package dev.hindsight.query.plan;
 
-import java.util.ArrayList;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
-import java.util.List;
-import dev.hindsight.algebra.Operand;
-import java.util.StringJoiner;
 import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
 /**
  * How heavy a query's constants are: three bits for each of its first constants that stand in a
  * pattern. Weight w means about 8^w triples, and 0 an ordinary constant.
@@ -26,7 +27,9 @@ public final class ShapeClass {
     int shift = 0;
     for (Place place : outline.classPlaces()) {
       Counts counts = tallies.total(place.predicate);
-      long degree = (place.subject ? counts.subjects() : counts.objects()).heavyDegree(parameters[place.parameter].hash());
+      long degree =
+          (place.subject ? counts.subjects() : counts.objects())
+              .heavyDegree(parameters[place.parameter].hash());
       shapeClass |= (long) weight(degree) << shift;
       shift += BITS;
     }
@@ -61,7 +64,8 @@ public final class ShapeClass {
   static List<Place> places(List<Item> items) {
     List<Place> places = new ArrayList<>();
     for (Item item : items) {
-      if (item.operation() instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+      if (item.operation()
+          instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
         if (subject instanceof Operand.Parameter(int index)) {
           places.add(new Place(item.id(), predicate, true, index));
         }

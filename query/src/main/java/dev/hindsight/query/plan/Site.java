@@ -1,12 +1,13 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.Evaluator;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
+
 /**
  * Consecutive items that travel as one fragment. More than a pattern and its filters go together
- * only where one shard provably holds every match: the store is their only source, and it either has
- * one shard or they all share the subject.
+ * only where one shard provably holds every match: the store is their only source, and it either
+ * has one shard or they all share the subject.
  *
  * @param subject that of the first pattern; null if the fragment starts with something else
  * @param variables those that the fragment has, as keys or from its items
@@ -17,7 +18,9 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
     long stores = sources.of(item.id());
     return switch (item.operation()) {
       case Pattern pattern -> new Site(stores, pattern.subject(), pattern.variables());
-      case Operation.Walk _, Operation.Union _, Operation.Subquery _ when isOneShard(stores, sources) && canTravel(item, certain) -> new Site(stores, null, item.variables().mentioned());
+      case Operation.Walk _, Operation.Union _, Operation.Subquery _
+          when isOneShard(stores, sources) && canTravel(item, certain) ->
+          new Site(stores, null, item.variables().mentioned());
       default -> null;
     };
   }
@@ -25,10 +28,18 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
   /** This site with one more item, or null if the item must run elsewhere. */
   @Nullable Site extend(Item item, Slots certain, Slots possible, Sources sources) {
     Slots mentioned = item.variables().mentioned();
-    if (!variables.containsAll(mentioned.and(possible)) || !variables.meets(mentioned) || !canTravel(item, certain) || item.operation() instanceof Operation.Values || item.operation() instanceof Operation.Subquery) {
+    if (!variables.containsAll(mentioned.and(possible))
+        || !variables.meets(mentioned)
+        || !canTravel(item, certain)
+        || item.operation() instanceof Operation.Values
+        || item.operation() instanceof Operation.Subquery) {
       return null;
     }
-    boolean local = item.isEager() || (Long.bitCount(stores) == 1 && (sources.of(item.id()) & ~stores) == 0 && (isOneShard(stores, sources) || sharesSubject(item)));
+    boolean local =
+        item.isEager()
+            || (Long.bitCount(stores) == 1
+                && (sources.of(item.id()) & ~stores) == 0
+                && (isOneShard(stores, sources) || sharesSubject(item)));
     return local ? new Site(stores, subject, variables.plus(item.variables().possible())) : null;
   }
 
@@ -36,24 +47,41 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
     return switch (item.operation()) {
       case Pattern pattern -> pattern.subject().equals(subject);
       case Operation.Walk _, Operation.Subquery _, Operation.Minus _ -> false;
-      default -> item.operation().blocks().stream().allMatch(block -> !block.hidden().has(subject) && block.items().stream().allMatch(this::sharesSubject));
+      default ->
+          item.operation().blocks().stream()
+              .allMatch(
+                  block ->
+                      !block.hidden().has(subject)
+                          && block.items().stream().allMatch(this::sharesSubject));
     };
   }
 
   private static boolean isOneShard(long stores, Sources sources) {
-    return Long.bitCount(stores) == 1 && sources.layout().shardsOf(Long.numberOfTrailingZeros(stores)).size() == 1;
+    return Long.bitCount(stores) == 1
+        && sources.layout().shardsOf(Long.numberOfTrailingZeros(stores)).size() == 1;
   }
 
   private static boolean canTravel(Item item, Slots certain) {
-    return item.repeatable() && switch (item.operation()) {
-      case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
-      // From no bound end, a walk of no steps starts at every term of every store.
-      case Operation.Walk walk when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) -> false;
-      case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
-      case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE) && subquery.modifiers().stream().allMatch(modifier -> Modifiers.expressions(modifier).stream().allMatch(Evaluator::isDeterministic));
-      case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
-      default -> item.operation().blocks().stream().allMatch(block -> canTravel(block, certain.minus(block.hidden())));
-    };
+    return item.repeatable()
+        && switch (item.operation()) {
+          case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
+          // From no bound end, a walk of no steps starts at every term of every store.
+          case Operation.Walk walk
+              when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) ->
+              false;
+          case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
+          case Operation.Subquery subquery ->
+              canTravel(subquery.body(), Slots.NONE)
+                  && subquery.modifiers().stream()
+                      .allMatch(
+                          modifier ->
+                              Modifiers.expressions(modifier).stream()
+                                  .allMatch(Evaluator::isDeterministic));
+          case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
+          default ->
+              item.operation().blocks().stream()
+                  .allMatch(block -> canTravel(block, certain.minus(block.hidden())));
+        };
   }
 
   private static boolean canTravel(Block block, Slots certain) {

@@ -1,10 +1,11 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Operand;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
-import dev.hindsight.algebra.Operand;
+
 /** An immutable set of small numbers: variables, or the items of a block. */
 final class Slots {
   static final Slots NONE = new Slots(new long[0]);

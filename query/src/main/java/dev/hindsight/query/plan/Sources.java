@@ -1,12 +1,13 @@
 package dev.hindsight.query.plan;
 
-import java.util.ArrayList;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
-import java.util.List;
 import dev.hindsight.catalog.Namespaces;
-import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Which stores each item needs. A store is left out only on proof from the catalog's summary: it
  * lacks the predicate, or its terms in some place are in no namespace that a joined pattern has.
@@ -43,10 +44,12 @@ public final class Sources {
   }
 
   private long resolve(Block block, List<Bound> outer) {
-    List<Item> patterns = block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
+    List<Item> patterns =
+        block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
     for (Item item : patterns) {
       Term predicate = ((Pattern) item.operation()).fixedPredicate();
-      masks[item.id()] = predicate == null ? allowed : allowed & catalog.summary().stores(predicate);
+      masks[item.id()] =
+          predicate == null ? allowed : allowed & catalog.summary().stores(predicate);
     }
     List<Bound> bounds = outer;
     for (boolean changed = acrossPatterns; changed; ) {
@@ -62,15 +65,20 @@ public final class Sources {
     long all = 0;
     for (Item item : block.items()) {
       // A bound passes into an OPTIONAL or a negation only for variables that are bound before it.
-      List<Bound> inner = switch (item.operation()) {
-        case Operation.Union _ -> bounds;
-        case Operation.Extension _, Operation.Exists _ -> bounds.stream().filter(bound -> item.needs().has(bound.slot)).toList();
-        default -> List.of();
-      };
+      List<Bound> inner =
+          switch (item.operation()) {
+            case Operation.Union _ -> bounds;
+            case Operation.Extension _, Operation.Exists _ ->
+                bounds.stream().filter(bound -> item.needs().has(bound.slot)).toList();
+            default -> List.of();
+          };
       for (Block nested : item.operation().blocks()) {
         long stores = resolve(nested, inner);
         // A walk between bound ends runs only its step; the builder looks at the rest when it must.
-        if (!(item.operation() instanceof Operation.Walk walk) || nested == walk.step() || walk.checks(walk.closure().subject()) || walk.checks(walk.closure().object())) {
+        if (!(item.operation() instanceof Operation.Walk walk)
+            || nested == walk.step()
+            || walk.checks(walk.closure().subject())
+            || walk.checks(walk.closure().object())) {
           masks[item.id()] |= stores;
         }
       }
@@ -80,12 +88,15 @@ public final class Sources {
   }
 
   private void addBounds(Item item, List<Bound> bounds) {
-    if (item.operation() instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+    if (item.operation()
+        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
       Namespaces subjects = Namespaces.NONE;
       Namespaces objects = Namespaces.NONE;
       for (long rest = masks[item.id()]; rest != 0; rest &= rest - 1) {
-        subjects = subjects.union(catalog.summary().subjects(Long.numberOfTrailingZeros(rest), predicate));
-        objects = objects.union(catalog.summary().objects(Long.numberOfTrailingZeros(rest), predicate));
+        subjects =
+            subjects.union(catalog.summary().subjects(Long.numberOfTrailingZeros(rest), predicate));
+        objects =
+            objects.union(catalog.summary().objects(Long.numberOfTrailingZeros(rest), predicate));
       }
       if (subject instanceof Operand.Variable(int slot)) {
         bounds.add(new Bound(slot, subjects));
@@ -98,10 +109,12 @@ public final class Sources {
 
   private boolean narrow(Item item, List<Bound> bounds) {
     long before = masks[item.id()];
-    if (item.operation() instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+    if (item.operation()
+        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
       for (long rest = before; rest != 0; rest &= rest - 1) {
         int store = Long.numberOfTrailingZeros(rest);
-        if (!fits(subject, catalog.summary().subjects(store, predicate), bounds) || !fits(object, catalog.summary().objects(store, predicate), bounds)) {
+        if (!fits(subject, catalog.summary().subjects(store, predicate), bounds)
+            || !fits(object, catalog.summary().objects(store, predicate), bounds)) {
           masks[item.id()] &= ~(1L << store);
         }
       }

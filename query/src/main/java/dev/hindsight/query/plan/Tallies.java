@@ -1,20 +1,24 @@
 package dev.hindsight.query.plan;
 
-import java.util.Arrays;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
-/** The catalog's counts summed over stores. Sums are dear, so they are kept for a statistics epoch. */
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's counts summed over stores. Sums are dear, so they are kept for a statistics epoch.
+ */
 final class Tallies {
   private static final int MAX_SUMS = 20_000;
-  private static final Cache<Summary, Tallies> BY_SUMMARY = Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(4).build();
+  private static final Cache<Summary, Tallies> BY_SUMMARY =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().maximumSize(4).build();
 
   private record Key(@Nullable Term predicate, long stores) {}
 
@@ -46,10 +50,15 @@ final class Tallies {
     if (sums.size() > MAX_SUMS) {
       sums.clear();
     }
-    return sums.computeIfAbsent(new Key(predicate, stores), _ -> {
-      Counts counts = predicate == null ? everything() : sum(predicate, stores);
-      return new Tally(counts, byWeight(counts.triples(), counts.subjects()), byWeight(counts.triples(), counts.objects()));
-    });
+    return sums.computeIfAbsent(
+        new Key(predicate, stores),
+        _ -> {
+          Counts counts = predicate == null ? everything() : sum(predicate, stores);
+          return new Tally(
+              counts,
+              byWeight(counts.triples(), counts.subjects()),
+              byWeight(counts.triples(), counts.objects()));
+        });
   }
 
   private Counts sum(Term predicate, long stores) {
@@ -69,7 +78,10 @@ final class Tallies {
         triples += catalog.counts(Long.numberOfTrailingZeros(rest), predicate).triples();
       }
     }
-    return new Counts(triples, new Degrees(triples / 10, 20.0 * triples, Map.of()), new Degrees(triples / 10, 200.0 * triples, Map.of()));
+    return new Counts(
+        triples,
+        new Degrees(triples / 10, 20.0 * triples, Map.of()),
+        new Degrees(triples / 10, 200.0 * triples, Map.of()));
   }
 
   private static double[] byWeight(long triples, Degrees degrees) {
@@ -86,7 +98,12 @@ final class Tallies {
         terms[weight]++;
       }
     }
-    Arrays.setAll(sums, weight -> terms[weight] > 0 ? Math.max(1, sums[weight] / (double) terms[weight]) : Math.min((double) Math.max(1, triples), 3 * Math.pow(8, weight)));
+    Arrays.setAll(
+        sums,
+        weight ->
+            terms[weight] > 0
+                ? Math.max(1, sums[weight] / (double) terms[weight])
+                : Math.min((double) Math.max(1, triples), 3 * Math.pow(8, weight)));
     return sums;
   }
 }

@@ -3,10 +3,11 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.hindsight.algebra.Operand;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * What a piece of algebra does with variables.
  *
@@ -31,15 +32,24 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
   }
 
   Variables join(Variables other) {
-    return new Variables(certain.plus(other.certain), possible.plus(other.possible), mentioned.plus(other.mentioned), nodes.plus(other.nodes));
+    return new Variables(
+        certain.plus(other.certain),
+        possible.plus(other.possible),
+        mentioned.plus(other.mentioned),
+        nodes.plus(other.nodes));
   }
 
   Variables union(Variables other) {
-    return new Variables(certain.and(other.certain), possible.plus(other.possible), mentioned.plus(other.mentioned), nodes.and(other.nodes));
+    return new Variables(
+        certain.and(other.certain),
+        possible.plus(other.possible),
+        mentioned.plus(other.mentioned),
+        nodes.and(other.nodes));
   }
 
   Variables project(Slots slots) {
-    return new Variables(certain.and(slots), possible.and(slots), possible.and(slots), nodes.and(slots));
+    return new Variables(
+        certain.and(slots), possible.and(slots), possible.and(slots), nodes.and(slots));
   }
 
   /** Works these out for algebra, each piece once. */
@@ -58,11 +68,13 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
     Slots mentioned(List<Expression> expressions) {
       Slots slots = Slots.NONE;
       for (Expression expression : expressions) {
-        slots = slots.plus(switch (expression) {
-          case Operand operand -> Slots.of(operand);
-          case Expression.Call call -> mentioned(call.arguments());
-          case Expression.Exists(Algebra pattern) -> of(pattern).mentioned();
-        });
+        slots =
+            slots.plus(
+                switch (expression) {
+                  case Operand operand -> Slots.of(operand);
+                  case Expression.Call call -> mentioned(call.arguments());
+                  case Expression.Exists(Algebra pattern) -> of(pattern).mentioned();
+                });
       }
       return slots;
     }
@@ -70,11 +82,16 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
     /** What a filter, OPTIONAL, MINUS or BIND adds to its left operand. */
     Variables added(Algebra algebra) {
       return switch (algebra) {
-        case Algebra.LeftJoin(_, var right, var conditions) -> maybe(of(right).possible()).join(reading(of(right).mentioned().plus(mentioned(conditions))));
+        case Algebra.LeftJoin(_, var right, var conditions) ->
+            maybe(of(right).possible())
+                .join(reading(of(right).mentioned().plus(mentioned(conditions))));
         case Algebra.Minus(_, var right) -> reading(of(right).mentioned());
         case Algebra.Filter(_, var conditions) -> reading(mentioned(conditions));
         case Algebra.Extend(var input, int slot, var value) -> {
-          boolean total = value instanceof Expression.Exists || (value instanceof Operand operand && of(input).certain().containsAll(Slots.of(operand)));
+          boolean total =
+              value instanceof Expression.Exists
+                  || (value instanceof Operand operand
+                      && of(input).certain().containsAll(Slots.of(operand)));
           Slots target = Slots.NONE.with(slot);
           yield (total ? bound(target) : maybe(target)).join(reading(mentioned(List.of(value))));
         }
@@ -92,22 +109,34 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
           Slots ends = Slots.of(path.subject(), path.object());
           yield new Variables(ends, ends, ends, path.reflexive() ? Slots.NONE : ends);
         }
-        case Algebra.Join(var inputs) -> inputs.stream().map(this::of).reduce(NONE, Variables::join);
-        case Algebra.Union(var inputs) -> inputs.stream().map(this::of).reduce(Variables::union).orElse(NONE);
+        case Algebra.Join(var inputs) ->
+            inputs.stream().map(this::of).reduce(NONE, Variables::join);
+        case Algebra.Union(var inputs) ->
+            inputs.stream().map(this::of).reduce(Variables::union).orElse(NONE);
         case Algebra.LeftJoin(var left, _, _) -> of(left).join(added(algebra));
         case Algebra.Minus(var left, _) -> of(left).join(added(algebra));
         case Algebra.Filter(var input, _) -> of(input).join(added(algebra));
         case Algebra.Extend(var input, _, _) -> of(input).join(added(algebra));
         case Algebra.Values(var slots, var rows) -> {
-          List<Integer> total = IntStream.range(0, slots.size()).filter(i -> rows.stream().noneMatch(row -> row.get(i) instanceof Operand.Variable)).mapToObj(slots::get).toList();
+          List<Integer> total =
+              IntStream.range(0, slots.size())
+                  .filter(
+                      i -> rows.stream().noneMatch(row -> row.get(i) instanceof Operand.Variable))
+                  .mapToObj(slots::get)
+                  .toList();
           yield bound(Slots.of(total)).join(maybe(Slots.of(slots)));
         }
         case Algebra.Graph(var name, var input) -> {
           Variables inner = of(input).join(bound(Slots.of(name)));
           yield new Variables(inner.certain, inner.possible, inner.mentioned, Slots.NONE);
         }
-        case Algebra.Service service -> maybe(Slots.of(service.variables().values())).join(reading(Slots.of(service.endpoint())));
-        case Algebra.Group(var input, var keys, var aggregates) -> of(input).project(Slots.of(keys)).join(maybe(Slots.of(aggregates.stream().map(Aggregate::slot).toList())));
+        case Algebra.Service service ->
+            maybe(Slots.of(service.variables().values()))
+                .join(reading(Slots.of(service.endpoint())));
+        case Algebra.Group(var input, var keys, var aggregates) ->
+            of(input)
+                .project(Slots.of(keys))
+                .join(maybe(Slots.of(aggregates.stream().map(Aggregate::slot).toList())));
         case Algebra.Project(var input, var slots) -> of(input).project(Slots.of(slots));
         case Algebra.Order(var input, _) -> of(input);
         case Algebra.Distinct(var input) -> of(input);

@@ -1,9 +1,10 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Operand;
 import java.util.ArrayList;
 import java.util.List;
-import dev.hindsight.algebra.Operand;
+
 /** The directions in which a path's closure can be walked. */
 final class Walks {
   private Walks() {}
@@ -27,7 +28,16 @@ final class Walks {
   /** The closure as it is walked: a backward walk has its ends, and its step's ends, swapped. */
   static Algebra.Closure oriented(Operation.Walk walk, Choices.Method method) {
     Algebra.Closure path = walk.closure();
-    return method == Choices.Method.BIND_OBJECT ? new Algebra.Closure(path.object(), path.subject(), path.step(), path.to(), path.from(), path.reflexive(), path.transitive()) : path;
+    return method == Choices.Method.BIND_OBJECT
+        ? new Algebra.Closure(
+            path.object(),
+            path.subject(),
+            path.step(),
+            path.to(),
+            path.from(),
+            path.reflexive(),
+            path.transitive())
+        : path;
   }
 
   private static boolean isBound(Operand end, Slots certain) {

@@ -11,7 +11,8 @@ package dev.hindsight.query.plan;
  * @param cells values that replicas sent back
  * @param rows rows that passed between operators
  */
-public record Work(long requests, long rounds, long keys, long probes, long entries, long cells, long rows) {
+public record Work(
+    long requests, long rounds, long keys, long probes, long entries, long cells, long rows) {
   public static final double REQUEST_MICROS = 15;
   public static final double ROUND_MICROS = 20;
   public static final double KEY_MICROS = 0.3;
@@ -22,6 +23,12 @@ public record Work(long requests, long rounds, long keys, long probes, long entr
 
   /** About the CPU time that this work takes. */
   public double micros() {
-    return requests * REQUEST_MICROS + rounds * ROUND_MICROS + keys * KEY_MICROS + probes * PROBE_MICROS + entries * ENTRY_MICROS + cells * CELL_MICROS + rows * ROW_MICROS;
+    return requests * REQUEST_MICROS
+        + rounds * ROUND_MICROS
+        + keys * KEY_MICROS
+        + probes * PROBE_MICROS
+        + entries * ENTRY_MICROS
+        + cells * CELL_MICROS
+        + rows * ROW_MICROS;
   }
 }
