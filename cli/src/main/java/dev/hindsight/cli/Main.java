@@ -1,0 +1,106 @@
+package dev.hindsight.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.bench.BenchCommand;
+import dev.hindsight.cli.admin.ClusterCommand;
+import dev.hindsight.cli.client.ExplainCommand;
+import dev.hindsight.cli.client.ExportCommand;
+import dev.hindsight.cli.client.LoadCommand;
+import dev.hindsight.cli.client.QueriesCommand;
+import dev.hindsight.cli.client.QueryCommand;
+import dev.hindsight.cli.client.ShapesCommand;
+import dev.hindsight.cli.client.StoresCommand;
+import dev.hindsight.cli.client.TokenCommand;
+import dev.hindsight.cli.client.UpdateCommand;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.node.NodeCommand;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code hindsight} command. A failure ends it with one line that names the cause. */
+@Command(
+    name = "hindsight",
+    description = "A distributed SPARQL engine that learns its plans from past runs.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpWidth = 100,
+    versionProvider = Main.Version.class)
+public final class Main {
+  private static final int USAGE_STATUS = 2;
+
+  private Main() {}
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"hindsight " + (version == null ? "unreleased" : version)};
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(run(arguments));
+  }
+
+  /** Runs one command, and returns its exit status. */
+  public static int run(String... arguments) {
+    CommandLine line = new CommandLine(new Main());
+    List<Class<?>> commands =
+        List.of(
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            LoadCommand.class,
+            QueryCommand.class,
+            UpdateCommand.class,
+            ExplainCommand.class,
+            ExportCommand.class,
+            StoresCommand.class,
+            ShapesCommand.class,
+            QueriesCommand.class,
+            TokenCommand.class,
+            BenchCommand.class);
+    // Describing a command to picocli is slow, so only the one that is asked for is described.
+    List<Class<?>> named =
+        commands.stream()
+            .filter(
+                command ->
+                    arguments.length > 0
+                        && requireNonNull(command.getAnnotation(Command.class))
+                            .name()
+                            .equals(arguments[0]))
+            .toList();
+    (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Main::duration)
+        .setParameterExceptionHandler(Main::misused)
+        .setExecutionExceptionHandler((failure, _, _) -> Usage.report(failure))
+        .execute(arguments);
+  }
+
+  private static int misused(CommandLine.ParameterException failure, String[] arguments) {
+    CommandLine command = failure.getCommandLine();
+    if (failure.getMessage() != null && failure.getMessage().startsWith("Missing required subc")) {
+      command.usage(System.err);
+    } else {
+      Usage.report(
+          Usage.error(
+              "%s (see '%s --help')"
+                  .formatted(failure.getMessage(), command.getCommandSpec().qualifiedName())));
+    }
+    return USAGE_STATUS;
+  }
+
+  private static Duration duration(String text) {
+    if (!text.matches("[0-9]{1,9}(\\.[0-9]{1,3})?s?|[0-9]{1,6}[mh]")) {
+      throw new CommandLine.TypeConversionException("'" + text + "' is not like 60s, 10m or 1h");
+    }
+    return Duration.parse(
+        "PT" + text + (Character.isDigit(text.charAt(text.length() - 1)) ? "s" : ""));
+  }
+}

@@ -1,0 +1,187 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Placement;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.local.Operator;
+import dev.hindsight.cli.local.Patience;
+import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes a cluster while it serves, one safe step at a time: a copy votes only once it has caught
+ * up, and a voter leaves only after its successor has joined. A command that was interrupted can be
+ * run again.
+ */
+final class Changer implements AutoCloseable {
+  private static final Duration CATCH_UP_LIMIT = Duration.ofHours(6);
+  private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
+
+  private final LocalCluster cluster;
+  private final Operator operator;
+
+  Changer(LocalCluster cluster) {
+    this.cluster = cluster;
+    this.operator = cluster.connect();
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  Operator operator() {
+    return operator;
+  }
+
+  /** A store's shards: the one with this number, or all of them. */
+  List<Shard> shards(String name, @Nullable Integer number) throws IOException {
+    Layout layout = operator.layout();
+    Store store = layout.store(name);
+    if (store == null) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
+    }
+    List<Shard> shards = layout.shardsOf(store.id());
+    Usage.require(
+        number == null || (number >= 0 && number < shards.size()),
+        name + " has shards 0 to " + (shards.size() - 1));
+    return number == null ? shards : List.of(shards.get(number));
+  }
+
+  /** Tells every node where this one is. */
+  void announce(NodeConfig node) throws IOException {
+    amend(new LayoutChange.SetAddress(node.name(), node.address()));
+    operator.network().locate(node.name(), Address.parse(node.address()));
+  }
+
+  /** Starts a new process in a local cluster. */
+  NodeConfig spawn(String namePrefix, Role role) throws IOException {
+    Usage.require(cluster.isLocal(), "say which nodes with --on; 'cluster add-node' adds one");
+    operator.layout();
+    NodeConfig node = cluster.addNode(namePrefix, role);
+    announce(node);
+    cluster.start(node.name());
+    System.out.println("Started " + node.name() + ".");
+    return node;
+  }
+
+  String spawnFor(Shard shard) throws IOException {
+    Layout layout = operator.layout();
+    String store = layout.store(shard.store()).name();
+    return spawn(Placement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
+  }
+
+  void requireReplicaNode(String node) {
+    Usage.require(cluster.config().node(node).has(Role.REPLICA), node + " is not a replica node");
+    Usage.require(operator.report(node).state().answers(), node + " does not answer");
+  }
+
+  void addCopy(Shard shard, String node, boolean voting) throws IOException {
+    requireReplicaNode(node);
+    if (!shard.nodes().contains(node)) {
+      amend(new LayoutChange.AddFollower(shard.id(), node));
+    }
+    awaitCopies(shard, List.of(node));
+    if (voting && !shard.voters().contains(node)) {
+      amend(new LayoutChange.AddVoter(shard.id(), node));
+    }
+    System.out.printf(
+        "%s has a %s copy of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
+  }
+
+  void dropCopy(Shard shard, String node) throws IOException {
+    amend(new LayoutChange.DropNode(shard.id(), node));
+    System.out.println(node + " no longer holds " + nameOf(shard) + ".");
+  }
+
+  /** Waits until every copy of a store's shards on a node that answers has caught up. */
+  void awaitStore(String store) throws IOException {
+    for (Shard shard : shards(store, null)) {
+      Map<String, NodeReport> reports = operator.reports(shard.nodes());
+      reports.values().removeIf(report -> !report.state().answers());
+      awaitCopies(shard, List.copyOf(reports.keySet()));
+    }
+  }
+
+  private void awaitCopies(Shard shard, List<String> nodes) throws IOException {
+    await(
+        String.join(", ", nodes) + " to catch up with " + nameOf(shard),
+        CATCH_UP_LIMIT,
+        () ->
+            operator.reports(nodes).values().stream()
+                .allMatch(report -> report.readyShards().contains(shard.id())));
+  }
+
+  void awaitReady(String node, long formerLife) {
+    await(
+        node + " to be ready",
+        CATCH_UP_LIMIT,
+        () -> {
+          NodeReport report = operator.report(node);
+          return report.state().isReady() && report.life() != formerLife;
+        });
+  }
+
+  /** The ledger puts off a change until enough of the new voters hold everything. */
+  void amend(LayoutChange change) throws IOException {
+    await(
+        "the shard's replicas to settle",
+        SETTLE_LIMIT,
+        () -> {
+          try {
+            Fiber.await(operator.ledger().amend(change));
+            return true;
+          } catch (HindsightException refusal) {
+            if (refusal.code() != ErrorCode.NOT_READY) {
+              throw refusal;
+            }
+            return false;
+          }
+        });
+    operator.layout();
+  }
+
+  private static void await(String what, Duration limit, BooleanSupplier condition) {
+    long start = System.nanoTime();
+    try (Progress progress = new Progress()) {
+      BooleanSupplier shown =
+          () -> {
+            progress.show(
+                () -> "Waiting for %s (%.0f s)".formatted(what, (System.nanoTime() - start) / 1e9));
+            return condition.getAsBoolean();
+          };
+      if (!Patience.await(limit, shown)) {
+        throw new HindsightException(ErrorCode.DEADLINE, "gave up waiting for " + what);
+      }
+    }
+  }
+
+  private String nameOf(Shard shard) throws IOException {
+    Layout layout = operator.layout();
+    return layout.store(shard.store()).name() + "/" + numberOf(shard, layout);
+  }
+
+  private static int numberOf(Shard shard, Layout layout) {
+    return layout.shardsOf(shard.store()).stream().map(Shard::id).toList().indexOf(shard.id());
+  }
+
+  @Override
+  public void close() {
+    operator.close();
+  }
+}

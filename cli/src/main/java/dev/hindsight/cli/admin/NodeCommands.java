@@ -1,0 +1,283 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Secrets;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.deploy.Deployment;
+import dev.hindsight.cli.deploy.Host;
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.node.NodeControl;
+import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that add, replace, empty, remove and restart nodes. */
+final class NodeCommands {
+  private NodeCommands() {}
+
+  /** Where a node of a cluster on real machines runs. */
+  static final class Machine {
+    @Option(names = "--host", paramLabel = "HOST[:PORT]", description = "On real machines: where.")
+    @Nullable String host;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Its failure zone.")
+    @Nullable String zone;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "A gateway's, for clients.")
+    @Nullable Integer port;
+
+    /** Issues the node's files, and tells the cluster where it will be. */
+    void put(Changer changer, String name, List<Role> roles) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      if (host == null) {
+        throw Usage.error("give the node's --host");
+      }
+      changer.operator().layout();
+      ClusterConfig config = cluster.config();
+      int usualPort = ((Address.Tcp) Address.parse(config.nodes().getFirst().address())).port();
+      cluster.reconfigure(
+          Deployment.put(
+              cluster.folder(),
+              config,
+              name,
+              roles,
+              Host.of(host, zone, usualPort, List.of()),
+              port == null ? config.gateways().getFirst().getPort() : port));
+      changer.announce(cluster.config().node(name));
+      System.out.printf(
+          "Copy %s and the files in %s to %s, and run there:%n"
+              + "  hindsight node --config cluster.json --name %s --data DIR%n",
+          cluster.folder().resolve(ClusterConfig.FILE_NAME),
+          new Secrets(cluster.folder()).issuedTo(name).folder(),
+          host,
+          name);
+    }
+
+    void requireUnused() {
+      Usage.require(
+          host == null && zone == null && port == null,
+          "--host, --zone and --port are for a cluster on real machines");
+    }
+  }
+
+  abstract static class Add extends ChangeCommand {
+    @Mixin Machine machine = new Machine();
+
+    void add(Changer changer, Role role, String namePrefix) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      String name = cluster.freeName(namePrefix);
+      if (cluster.isLocal()) {
+        machine.requireUnused();
+        changer.awaitReady(changer.spawn(namePrefix, role).name(), 0);
+      } else {
+        machine.put(changer, name, List.of(role));
+      }
+    }
+  }
+
+  @Command(name = "add-node", description = "Add a replica node that holds nothing yet.")
+  static final class AddNode extends Add {
+    @Override
+    void change(Changer changer) throws IOException {
+      add(changer, Role.REPLICA, "node-");
+    }
+  }
+
+  @Command(name = "add-gateway", description = "Add a gateway.")
+  static final class AddGateway extends Add {
+    @Override
+    void change(Changer changer) throws IOException {
+      add(changer, Role.GATEWAY, "gateway-");
+      System.out.println("Its address is " + changer.cluster().config().gateways().getLast());
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description = {
+        "Put an empty node in the place of a dead one, of any role. It fills itself from its peers.",
+        "Locally, the old folder is moved to replaced/."
+      })
+  static final class Replace extends ChangeCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Mixin Machine machine = new Machine();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      NodeConfig node = cluster.config().node(name);
+      Usage.require(
+          !changer.operator().report(name).state().answers()
+              && cluster.process(name).find().isEmpty(),
+          name + " is still running; stop it first");
+      requireSpare(changer, node);
+      if (cluster.isLocal()) {
+        machine.requireUnused();
+        Path old = cluster.process(name).folder();
+        if (Files.exists(old)) {
+          Path kept = Files.createDirectories(cluster.folder().resolve("replaced"));
+          Files.move(old, kept.resolve(name + "." + Instant.now().toEpochMilli()));
+        }
+        cluster.start(name);
+        changer.awaitReady(name, 0);
+        System.out.println(name + " is ready.");
+      } else {
+        machine.put(changer, name, node.roles());
+      }
+    }
+  }
+
+  /** Refuses unless every group that the node is in has a ready majority without it. */
+  private static void requireSpare(Changer changer, NodeConfig node) throws IOException {
+    List<List<String>> groups = new ArrayList<>();
+    groups.add(changer.cluster().config().namesWith(Role.LEDGER));
+    changer.operator().layout().shardsOn(node.name()).stream()
+        .filter(shard -> !shard.retired())
+        .forEach(shard -> groups.add(shard.voters()));
+    groups.removeIf(group -> !group.contains(node.name()));
+    for (List<String> group : groups) {
+      Map<String, NodeReport> reports = changer.operator().reports(group);
+      reports.remove(node.name());
+      Usage.require(
+          reports.values().stream().filter(report -> report.state().isReady()).count()
+              > group.size() / 2,
+          "without %s, too few of %s are ready".formatted(node.name(), String.join(", ", group)));
+    }
+  }
+
+  @Command(name = "drain", description = "Move every copy that a node holds to other nodes.")
+  static final class Drain extends ChangeCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Option(
+        names = "--on",
+        split = ",",
+        paramLabel = "NODE",
+        description = "Where to. Default: new processes locally, and else the emptiest nodes.")
+    List<String> on = List.of();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      changer.cluster().config().node(name);
+      on.forEach(changer::requireReplicaNode);
+      for (Shard shard : changer.operator().layout().shardsOn(name)) {
+        if (shard.voters().contains(name) && !shard.retired()) {
+          boolean spawning = on.isEmpty() && changer.cluster().isLocal();
+          changer.addCopy(
+              shard, spawning ? changer.spawnFor(shard) : emptiest(changer, shard), true);
+        }
+        if (!shard.retired()) {
+          changer.dropCopy(shard, name);
+        }
+      }
+      System.out.println(name + " holds nothing.");
+    }
+
+    /** Prefers a zone in which the shard has no other voter. */
+    private String emptiest(Changer changer, Shard shard) throws IOException {
+      ClusterConfig config = changer.cluster().config();
+      Layout layout = changer.operator().layout();
+      List<@Nullable String> zones = new ArrayList<>();
+      shard.voters().stream()
+          .filter(voter -> !voter.equals(name))
+          .forEach(voter -> zones.add(config.node(voter).zone()));
+      Map<String, NodeReport> candidates =
+          changer.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
+      candidates.values().removeIf(report -> !report.state().answers());
+      return candidates.keySet().stream()
+          .filter(node -> !shard.voters().contains(node))
+          .min(
+              Comparator.<String>comparingInt(
+                      node -> Collections.frequency(zones, config.node(node).zone()))
+                  .thenComparingInt(node -> layout.shardsOn(node).size()))
+          .orElseThrow(() -> Usage.error("no other node can take a copy; add one"));
+    }
+  }
+
+  @Command(name = "remove-node", description = "Remove a gateway or a drained replica node.")
+  static final class RemoveNode extends ChangeCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Override
+    void change(Changer changer) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      NodeConfig node = cluster.config().node(name);
+      Usage.require(
+          !node.has(Role.LEDGER) && !node.has(Role.PLANNER),
+          "a ledger member or planner can be replaced, but not removed");
+      Usage.require(
+          !cluster.config().namesWith(Role.GATEWAY).equals(List.of(name)),
+          name + " is the only gateway");
+      Usage.require(
+          changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
+          name + " still holds shards; drain it first");
+      changer.amend(new LayoutChange.SetAddress(name, ""));
+      if (cluster.isLocal()) {
+        cluster.stop(List.of(name));
+      }
+      cluster.reconfigure(
+          cluster
+              .config()
+              .withNodes(
+                  cluster.config().nodes().stream().filter(other -> other != node).toList()));
+      System.out.println(name + " is no longer part of the cluster.");
+    }
+  }
+
+  @Command(
+      name = "restart",
+      description = {
+        "Restart nodes one at a time, each once the last is ready and it can be spared.",
+        "On real machines a node exits, and its service manager must start it again."
+      })
+  static final class Restart extends ChangeCommand {
+    @Parameters(paramLabel = "NAME", description = "Default: every node.")
+    List<String> names = List.of();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      List<NodeConfig> nodes =
+          (names.isEmpty() ? cluster.names() : names).stream().map(cluster.config()::node).toList();
+      for (NodeConfig node : nodes) {
+        requireSpare(changer, node);
+        long formerLife = changer.operator().report(node.name()).life();
+        if (cluster.isLocal()) {
+          cluster.stop(List.of(node.name()));
+          cluster.start(node.name());
+        } else {
+          changer
+              .operator()
+              .network()
+              .tell(node.name(), Service.NODE, NodeControl.Request.EXIT.encode());
+        }
+        changer.awaitReady(node.name(), formerLife);
+        System.out.printf(
+            "%s has restarted (%d of %d).%n", node.name(), nodes.indexOf(node) + 1, nodes.size());
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Options that are saved in the configuration, and that a later start may change. */
+final class SettingsOptions {
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      description = "Lets web pages from this origin read and write. Repeatable.")
+  @Nullable List<String> origins;
+
+  @Option(
+      names = "--allow-address",
+      paramLabel = "URL",
+      description = "Lets SERVICE and LOAD open addresses under this one. Repeatable.")
+  @Nullable List<String> addresses;
+
+  @Option(
+      names = "--loops",
+      paramLabel = "ROLE=N",
+      description = "Event loops in each process of a role. Repeatable.")
+  @Nullable Map<Role, Integer> loops;
+
+  @Option(
+      names = "--java-options",
+      paramLabel = "ROLE=OPTIONS",
+      description = "Extra JVM options for a role's local processes. Repeatable.")
+  @Nullable Map<Role, String> javaOptions;
+
+  Settings over(Settings former) {
+    Map<Role, List<String>> options = new TreeMap<>();
+    if (javaOptions != null) {
+      javaOptions.forEach(
+          (role, text) ->
+              options.put(
+                  role, Stream.of(text.split("\\s+")).filter(word -> !word.isEmpty()).toList()));
+    }
+    return new Settings(
+        origins == null ? former.allowedOrigins() : nonEmpty(origins),
+        addresses == null ? former.allowedAddresses() : nonEmpty(addresses),
+        loops == null ? former.loops() : loops,
+        javaOptions == null ? former.javaOptions() : options);
+  }
+
+  private static List<String> nonEmpty(List<String> values) {
+    return values.stream().filter(value -> !value.isEmpty()).toList();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.hindsight.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.cli.client.Table;
+import dev.hindsight.cli.config.Json;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.local.NodeProcess;
+import dev.hindsight.cli.local.Operator;
+import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.cli.node.NodeState;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show each node's roles, shards and state.")
+final class StatusCommand implements Callable<Integer> {
+  record Status(List<URI> gateways, List<NodeRow> nodes) {}
+
+  /** The process and the folder are known only for a local cluster. */
+  record NodeRow(
+      String name,
+      @Nullable Long pid,
+      List<Role> roles,
+      List<ShardRow> shards,
+      List<ShardRow> follows,
+      @Nullable String dir,
+      String address,
+      String state,
+      String waitingFor) {}
+
+  /** A shard, numbered within its store in the order of keys. */
+  record ShardRow(String store, int shard) {
+    @Override
+    public String toString() {
+      return store + "/" + shard;
+    }
+  }
+
+  @Mixin FolderOption folder = new FolderOption();
+
+  @Option(names = "--json", description = "Print JSON.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Status status = of(folder.open());
+    System.out.print(json ? Json.pretty(status) + "\n" : text(status));
+    return 0;
+  }
+
+  private static Status of(LocalCluster cluster) throws IOException {
+    try (Operator operator = cluster.connect()) {
+      Map<String, NodeReport> reports = operator.reports(cluster.names());
+      Layout layout = operator.lastKnownLayout(reports);
+      boolean local = cluster.isLocal();
+      List<NodeRow> rows = new ArrayList<>();
+      for (NodeConfig node : cluster.config().nodes()) {
+        String name = node.name();
+        NodeProcess process = cluster.process(name);
+        Long pid = process.find().map(ProcessHandle::pid).orElse(null);
+        NodeReport report = requireNonNull(reports.get(name));
+        NodeState state = (local && pid == null) ? NodeState.STOPPED : report.state();
+        rows.add(
+            new NodeRow(
+                name,
+                pid,
+                node.roles(),
+                shards(layout, shard -> shard.voters().contains(name)),
+                shards(
+                    layout,
+                    shard -> shard.nodes().contains(name) && !shard.voters().contains(name)),
+                local ? process.folder().toString() : null,
+                node.address(),
+                state.toString(),
+                report.waitingFor()));
+      }
+      return new Status(cluster.config().gateways(), rows);
+    }
+  }
+
+  private static List<ShardRow> shards(Layout layout, Predicate<Shard> wanted) {
+    List<ShardRow> rows = new ArrayList<>();
+    for (Store store : layout.stores()) {
+      List<Shard> shards = layout.shardsOf(store.id());
+      IntStream.range(0, shards.size())
+          .filter(number -> wanted.test(shards.get(number)))
+          .forEach(number -> rows.add(new ShardRow(store.name(), number)));
+    }
+    return rows;
+  }
+
+  private static String text(Status status) {
+    Table table = new Table("NAME", "STATE", "PID", "ROLES", "SHARDS", "FOLLOWS", "");
+    for (NodeRow node : status.nodes()) {
+      table.add(
+          node.name(),
+          node.state(),
+          node.pid() == null ? "-" : node.pid(),
+          join(node.roles()),
+          join(node.shards()),
+          join(node.follows()),
+          node.waitingFor());
+    }
+    return "Gateways: " + join(status.gateways()) + "\n" + table;
+  }
+
+  static String join(List<?> items) {
+    return items.stream().map(Object::toString).collect(Collectors.joining(" "));
+  }
+}

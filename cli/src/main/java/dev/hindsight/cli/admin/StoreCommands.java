@@ -1,0 +1,160 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.Placement;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Topology;
+import dev.hindsight.cli.config.Usage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change stores, their shards and their copies. */
+final class StoreCommands {
+  private StoreCommands() {}
+
+  static class ShardOptions {
+    @Parameters(index = "0", paramLabel = "STORE")
+    String store = "";
+
+    @Option(names = "--shard", paramLabel = "N", description = "One shard, from 0. Default: all.")
+    @Nullable Integer shard;
+  }
+
+  @Command(name = "add-store", description = "Add an empty store.")
+  static final class AddStore extends ChangeCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Option(names = "--shards", paramLabel = "N", description = "Default: 1.")
+    int shards = 1;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Default: 3.")
+    int replicas = 3;
+
+    @Option(
+        names = "--on",
+        split = ",",
+        paramLabel = "NODE",
+        description = "Nodes that take the copies in turn. Default, locally: new processes.")
+    List<String> on = List.of();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      Topology.of(List.of(name), shards, replicas, 1);
+      // A trial on a copy of the layout refuses a bad name before any process starts.
+      changer.operator().layout().with(new LayoutChange.AddStore(name, List.of(List.of("trial"))));
+      Usage.require(on.isEmpty() || on.size() >= replicas, "--on needs a node for each replica");
+      on.forEach(changer::requireReplicaNode);
+      List<List<String>> voters = new ArrayList<>();
+      for (int shard = 0; shard < shards; shard++) {
+        voters.add(new ArrayList<>());
+        for (int copy = 0; copy < replicas; copy++) {
+          voters
+              .getLast()
+              .add(
+                  on.isEmpty()
+                      ? changer.spawn(Placement.replicaPrefix(name, shard), Role.REPLICA).name()
+                      : on.get((shard * replicas + copy) % on.size()));
+        }
+      }
+      changer.amend(new LayoutChange.AddStore(name, voters));
+      changer.awaitStore(name);
+      System.out.println("Store " + name + " is ready.");
+    }
+  }
+
+  @Command(name = "add-replica", description = "Give a store's shards one more copy.")
+  static final class AddReplica extends ChangeCommand {
+    @Mixin ShardOptions target = new ShardOptions();
+
+    @Option(names = "--on", paramLabel = "NODE", description = "Default, locally: a new process.")
+    @Nullable String on;
+
+    @Option(names = "--read-only", description = "A copy that serves reads and holds up no write.")
+    boolean readOnly;
+
+    @Override
+    void change(Changer changer) throws IOException {
+      for (Shard shard : changer.shards(target.store, target.shard)) {
+        Usage.require(
+            !readOnly || on == null || !shard.voters().contains(on),
+            on + " already has a voting copy");
+        changer.addCopy(shard, on == null ? changer.spawnFor(shard) : on, !readOnly);
+      }
+    }
+  }
+
+  @Command(
+      name = "drop-replica",
+      description = "Take a node's copies of a store away. Fewer voters survive fewer failures.")
+  static final class DropReplica extends ChangeCommand {
+    @Mixin ShardOptions target = new ShardOptions();
+
+    @Option(names = "--on", required = true, paramLabel = "NODE", description = "The node.")
+    String on = "";
+
+    @Override
+    void change(Changer changer) throws IOException {
+      List<Shard> held =
+          changer.shards(target.store, target.shard).stream()
+              .filter(shard -> shard.nodes().contains(on))
+              .toList();
+      Usage.require(!held.isEmpty(), on + " has no such copy");
+      for (Shard shard : held) {
+        changer.dropCopy(shard, on);
+      }
+    }
+  }
+
+  @Command(
+      name = "split",
+      description = "Split shards in two, on the same nodes. Later shards' numbers rise by one.")
+  static final class Split extends ChangeCommand {
+    @Mixin ShardOptions target = new ShardOptions();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      for (Shard shard : changer.shards(target.store, target.shard)) {
+        changer.amend(new LayoutChange.SplitShard(shard.id()));
+        changer.awaitStore(target.store);
+        System.out.printf(
+            "%s has %d shards.%n", target.store, changer.shards(target.store, null).size());
+      }
+    }
+  }
+
+  @Command(name = "add-mirror", description = "Have OTHER's nodes keep a read-only copy of STORE.")
+  static final class AddMirror extends ChangeCommand {
+    @Parameters(paramLabel = "STORE=OTHER")
+    String pair = "";
+
+    @Override
+    void change(Changer changer) throws IOException {
+      ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
+      changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
+      changer.awaitStore(mirror.store());
+      System.out.println(mirror.host() + " mirrors " + mirror.store() + ".");
+    }
+  }
+
+  @Command(name = "drop-mirror", description = "Undo add-mirror.")
+  static final class DropMirror extends ChangeCommand {
+    @Parameters(paramLabel = "STORE=OTHER")
+    String pair = "";
+
+    @Override
+    void change(Changer changer) throws IOException {
+      ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
+      changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
+      System.out.println(mirror.host() + " does not mirror " + mirror.store() + ".");
+    }
+  }
+}

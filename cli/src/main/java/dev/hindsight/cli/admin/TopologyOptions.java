@@ -1,0 +1,59 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which {@code up} and {@code init} shape a new cluster. */
+final class TopologyOptions {
+  static final List<String> NAMES =
+      List.of(
+          "--stores",
+          "--shards",
+          "--replicas",
+          "--gateways",
+          "--ledgers",
+          "--planners",
+          "--mirror");
+
+  @Option(
+      names = "--stores",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The stores. The first takes triples that name no graph. Default: main.")
+  List<String> stores = List.of("main");
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards in each store. Default: 1.")
+  int shards = 1;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard. Default: 3.")
+  int replicas = 3;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
+  @Nullable Integer gateways;
+
+  @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 1, 3 or 5.")
+  @Nullable Integer ledgers;
+
+  @Option(names = "--planners", paramLabel = "N", description = "Default: 3.")
+  @Nullable Integer planners;
+
+  @Option(
+      names = "--mirror",
+      paramLabel = "STORE=OTHER",
+      description = "Has OTHER's nodes keep a read-only copy of STORE. Repeatable.")
+  List<String> mirrors = List.of();
+
+  Topology topology() {
+    return new Topology(
+        stores,
+        shards,
+        replicas,
+        gateways,
+        ledgers,
+        planners,
+        mirrors.stream().map(ClusterConfig.Mirror::parse).toList());
+  }
+}

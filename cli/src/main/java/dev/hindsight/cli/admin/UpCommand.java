@@ -1,0 +1,103 @@
+package dev.hindsight.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.cli.client.GatewayOptions;
+import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.Settings;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.local.LocalCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a cluster of processes on this machine, and return when it answers queries.",
+      "In a folder that holds a cluster, it restarts that cluster with its data."
+    })
+final class UpCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
+  @Mixin FolderOption folder = new FolderOption();
+  @Mixin TopologyOptions topology = new TopologyOptions();
+  @Mixin SettingsOptions settings = new SettingsOptions();
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Pack the roles into N processes. Default: a process for each.")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The first gateway's. Default: 7070.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--node-port",
+      paramLabel = "PORT",
+      description = "Have nodes talk TCP from this port upward, not over Unix sockets.")
+  int nodePort;
+
+  @Override
+  public Integer call() throws IOException {
+    boolean isNew = !LocalCluster.existsIn(folder.path);
+    LocalCluster cluster = isNew ? create() : reopen();
+    int count = cluster.names().size();
+    try (Progress progress = new Progress()) {
+      cluster.up(
+          ready -> progress.show(() -> "Starting: " + ready + " of " + count + " nodes are ready"));
+    }
+    System.out.printf(
+        "The cluster is up, with %d node%s. Gateways:%n", count, count == 1 ? "" : "s");
+    cluster.config().gateways().forEach(gateway -> System.out.println("  " + gateway));
+    return 0;
+  }
+
+  private LocalCluster create() throws IOException {
+    Usage.require(nodes == null || (nodes >= 1 && nodes <= 2000), "--nodes must be from 1 to 2000");
+    return LocalCluster.create(
+        folder.path,
+        topology.topology(),
+        settings.over(Settings.DEFAULT),
+        nodes == null ? 0 : nodes,
+        port == null ? GatewayOptions.DEFAULT_PORT : port,
+        nodePort);
+  }
+
+  private LocalCluster reopen() throws IOException {
+    LocalCluster cluster = folder.open();
+    cluster.requireLocal();
+    ClusterConfig config = cluster.config();
+    ClusterConfig changed = config.withSettings(settings.over(config.settings()));
+    if (port != null && port != config.gateways().getFirst().getPort()) {
+      changed = LocalCluster.withGatewaysFrom(changed, port);
+    }
+    if (!changed.equals(config)) {
+      Usage.require(
+          cluster.names().stream().allMatch(name -> cluster.process(name).find().isEmpty()),
+          "run 'cluster down' before changing the cluster's ports or settings");
+      cluster.reconfigure(changed);
+    }
+    List<String> unused =
+        Stream.concat(TopologyOptions.NAMES.stream(), Stream.of("--nodes", "--node-port"))
+            .filter(requireNonNull(spec).commandLine().getParseResult()::hasMatchedOption)
+            .toList();
+    if (!unused.isEmpty()) {
+      System.err.printf(
+          "%s holds a cluster, which keeps its shape (%s: only for a new one).%n",
+          folder.path, String.join(", ", unused));
+    }
+    return cluster;
+  }
+}

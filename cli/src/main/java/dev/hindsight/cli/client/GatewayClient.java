@@ -1,0 +1,125 @@
+package dev.hindsight.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.config.Json;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.StringJoiner;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to one gateway. Any answer but a success is thrown, with the gateway's reason. */
+public final class GatewayClient implements AutoCloseable {
+  private static final int MAX_PROBLEM_BYTES = 64 << 10;
+
+  private final String base;
+  private final String token;
+  private final HttpClient http;
+
+  public GatewayClient(String url, @Nullable String token, @Nullable Path authority)
+      throws IOException {
+    Usage.require(
+        url.matches("https?://[^/?#\\s]+[^?#\\s]*"),
+        "'" + url + "' is not a gateway's address, such as http://127.0.0.1:7070");
+    this.base = url.replaceFirst("(/sparql|/update)?/*$", "");
+    this.token = token == null ? "" : token.strip();
+    Usage.require(this.token.matches("[!-~]*"), "the token has characters that no token has");
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(10));
+    if (authority != null) {
+      SslContextBuilder trusting =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(authority.toFile());
+      builder.sslContext(((JdkSslContext) trusting.build()).context());
+    }
+    this.http = builder.build();
+  }
+
+  /** Starts a request. Parameters whose value is null are left out. */
+  public HttpRequest.Builder request(String path, @Nullable Object... namesAndValues) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (int i = 0; i < namesAndValues.length; i += 2) {
+      Object value = namesAndValues[i + 1];
+      if (value != null) {
+        query.add(namesAndValues[i] + "=" + escape(value.toString()));
+      }
+    }
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path + query));
+    return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** The caller reads and closes the body. One that is cut short fails when read. */
+  public HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException {
+    HttpResponse<InputStream> response;
+    try {
+      response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    } catch (ConnectException | HttpConnectTimeoutException failure) {
+      throw new IOException("no gateway answers at " + base, failure);
+    } catch (SSLHandshakeException failure) {
+      throw new IOException(
+          "cannot trust " + base + " (is --authority right?): " + failure.getMessage(), failure);
+    } catch (IOException failure) {
+      throw new IOException(
+          "the request to %s broke off, with its outcome unknown: %s"
+              .formatted(base, failure.getMessage()),
+          failure);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", interrupted);
+    }
+    if (response.statusCode() / 100 != 2) {
+      try (InputStream body = response.body()) {
+        throw problem(response.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
+      }
+    }
+    return response;
+  }
+
+  /** An empty body is a missing node. */
+  public JsonNode json(HttpRequest.Builder request) throws IOException {
+    try (InputStream body = send(request.setHeader("Accept", "application/json")).body()) {
+      return Json.MAPPER.readTree(body);
+    }
+  }
+
+  private HindsightException problem(int status, byte[] body) throws IOException {
+    try {
+      JsonNode problem = Json.MAPPER.readTree(body);
+      ErrorCode code = ErrorCode.valueOf(problem.path("code").asText());
+      return new HindsightException(code, problem.path("detail").asText() + " [" + code + "]");
+    } catch (JsonProcessingException | IllegalArgumentException notOurs) {
+      return new HindsightException(
+          ErrorCode.SERVICE_FAILED, base + " answered with HTTP status " + status, notOurs);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.hindsight.cli.client;
+
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.rdf.Syntax;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Works out which files go to which store, and refuses a bad request before any is sent. */
+final class LoadPlan {
+  private LoadPlan() {}
+
+  /** The RDF files in a folder, in the order of their names, or else the file itself. */
+  static List<Path> expand(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Usage.require(
+          path.equals(Upload.STANDARD_INPUT) || Files.exists(path), "no such file: " + path);
+      Usage.require(
+          path.equals(Upload.STANDARD_INPUT) || Files.isReadable(path), "cannot read " + path);
+      return List.of(path);
+    }
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> entries = Files.list(path)) {
+      for (Path entry : entries.sorted().toList()) {
+        if (Files.isRegularFile(entry) && !nameOf(entry).startsWith(".") && isRdf(entry)) {
+          files.add(entry);
+        } else {
+          System.err.println(
+              "Skipping " + Table.printable(entry.toString()) + ": not an RDF file.");
+        }
+      }
+    }
+    Usage.require(!files.isEmpty(), path + " has no RDF files, such as NAME.nt.gz or NAME.ttl");
+    return files;
+  }
+
+  static boolean isRdf(Path file) {
+    return Syntax.ofFile(nameOf(file)) != null;
+  }
+
+  /**
+   * Gives each file to the store with the longest name that, followed by a dot, begins the file's.
+   * Case matters only where it tells two stores apart.
+   */
+  static Map<String, List<Path>> byStore(List<Path> files, List<String> stores) {
+    Map<String, List<Path>> plan = new LinkedHashMap<>();
+    for (Path file : files) {
+      String name = nameOf(file);
+      String store =
+          stores.stream()
+              .filter(each -> name.regionMatches(true, 0, each + ".", 0, each.length() + 1))
+              .max(
+                  Comparator.comparingInt(String::length)
+                      .thenComparing(each -> name.startsWith(each)))
+              .orElseThrow(
+                  () ->
+                      new HindsightException(
+                          ErrorCode.UNKNOWN_STORE,
+                          "%s names no store, so nothing was loaded; give --store, or call it after one of: %s"
+                              .formatted(file, String.join(", ", stores))));
+      plan.computeIfAbsent(store, _ -> new ArrayList<>()).add(file);
+    }
+    return plan;
+  }
+
+  private static String nameOf(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+}

@@ -1,0 +1,37 @@
+package dev.hindsight.cli.client;
+
+import java.util.function.Supplier;
+
+/**
+ * One line of progress on standard error: redrawn on a terminal, repeated now and then elsewhere.
+ */
+public final class Progress implements AutoCloseable {
+  private final boolean terminal = onTerminal();
+  private final long intervalNanos = terminal ? 100_000_000L : 5_000_000_000L;
+  private long shownAtNanos = System.nanoTime();
+  private boolean drawn;
+
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 gives null again when there is no terminal.
+  public static boolean onTerminal() {
+    java.io.Console console = System.console();
+    return console != null && console.isTerminal();
+  }
+
+  public synchronized void show(Supplier<String> text) {
+    if (System.nanoTime() - shownAtNanos >= intervalNanos) {
+      shownAtNanos = System.nanoTime();
+      drawn = terminal;
+      String line = text.get();
+      System.err.print(terminal ? "\r\033[K" + line : line + "\n");
+    }
+  }
+
+  /** Wipes the line, so that other output can follow. */
+  @Override
+  public synchronized void close() {
+    if (drawn) {
+      drawn = false;
+      System.err.print("\r\033[K");
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.hindsight.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.cli.config.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpResponse;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code hindsight query}. */
+@Command(name = "query", description = "Run a SPARQL query and print its answer.")
+public final class QueryCommand implements Callable<Integer> {
+  private static final String TSV_TYPE = "text/tab-separated-values";
+  private static final String JSON_TYPE = "application/sparql-results+json";
+
+  /** What suits each form of query when no format is asked for. */
+  private static final String PLAIN = TSV_TYPE + ", text/turtle, " + JSON_TYPE + ";q=0.5";
+
+  /** A long table is aligned in pages, so that it needs no more memory than a short one. */
+  private static final int PAGE_ROWS = 1000;
+
+  enum Format {
+    TABLE(PLAIN),
+    JSON(JSON_TYPE + ", application/ld+json"),
+    XML("application/sparql-results+xml, application/rdf+xml"),
+    CSV("text/csv"),
+    TSV(TSV_TYPE),
+    TURTLE("text/turtle"),
+    NTRIPLES("application/n-triples"),
+    JSONLD("application/ld+json");
+
+    private final String accept;
+
+    Format(String accept) {
+      this.accept = accept;
+    }
+  }
+
+  @Mixin QueryOptions query = new QueryOptions();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = {
+        "table, json, xml, csv or tsv; for graphs turtle, ntriples or jsonld.",
+        "Default: a table on a terminal, and otherwise tsv or turtle."
+      })
+  @Nullable Format format;
+
+  @Override
+  public Integer call() throws IOException {
+    try (GatewayClient client = query.gateway.connect()) {
+      HttpResponse<InputStream> response =
+          client.send(
+              query
+                  .request(client, "/sparql", false)
+                  .header("Accept", format == null ? PLAIN : format.accept));
+      String type = response.headers().firstValue("Content-Type").orElse("");
+      boolean asTable = format == null ? Progress.onTerminal() : format == Format.TABLE;
+      try (InputStream body = response.body()) {
+        if (asTable && type.startsWith(TSV_TYPE)) {
+          printTable(new BufferedReader(new InputStreamReader(body, UTF_8)));
+        } else if ((asTable || format == null) && type.startsWith(JSON_TYPE)) {
+          System.out.println(Json.MAPPER.readTree(body).path("boolean").asText());
+        } else {
+          copy(body);
+        }
+      } catch (IOException failure) {
+        throw new IOException("the answer is incomplete: " + failure.getMessage(), failure);
+      }
+    }
+    return 0;
+  }
+
+  /** Unlike {@code System.out}, this notices a full disk or a closed pipe. */
+  static void copy(InputStream body) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
+      System.out.write(buffer, 0, count);
+      if (System.out.checkError()) {
+        throw new IOException("cannot write to standard output");
+      }
+    }
+  }
+
+  private static void printTable(BufferedReader lines) throws IOException {
+    String[] headings = Objects.toString(lines.readLine(), "").split("\t", -1);
+    Table page = new Table(headings);
+    long rows = 0;
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      if (rows > 0 && rows % PAGE_ROWS == 0) {
+        System.out.print(page);
+        page = new Table(headings);
+      }
+      page.add((Object[]) line.split("\t", -1));
+      rows++;
+    }
+    System.out.printf("%s(%,d row%s)%n", page, rows, rows == 1 ? "" : "s");
+  }
+}

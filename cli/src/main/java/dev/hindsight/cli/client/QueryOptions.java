@@ -1,0 +1,36 @@
+package dev.hindsight.cli.client;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code query} and {@code explain} both take. */
+final class QueryOptions {
+  @Mixin GatewayOptions gateway = new GatewayOptions();
+  @Mixin TextOptions text = new TextOptions();
+
+  @Option(names = "--planner", paramLabel = "baseline", description = "Use no learned plan.")
+  @Nullable String planner;
+
+  @Option(names = "--cache", paramLabel = "off", description = "Use no cached results or data.")
+  @Nullable String cache;
+
+  HttpRequest.Builder request(GatewayClient client, String path, boolean analyze)
+      throws IOException {
+    return client
+        .request(
+            path,
+            "planner",
+            planner,
+            "cache",
+            cache,
+            "timeout",
+            text.timeout,
+            "analyze",
+            analyze ? true : null)
+        .header("Content-Type", "application/sparql-query")
+        .POST(text.body());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.hindsight.cli.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code hindsight update}. */
+@Command(name = "update", description = "Run a SPARQL update. It applies whole or not at all.")
+public final class UpdateCommand implements Callable<Integer> {
+  @Mixin GatewayOptions gateway = new GatewayOptions();
+  @Mixin TextOptions text = new TextOptions();
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "An update that is sent again with the same key applies once.")
+  @Nullable String key;
+
+  @Override
+  public Integer call() throws IOException {
+    try (GatewayClient client = gateway.connect()) {
+      HttpRequest.Builder request =
+          client
+              .request("/update", "timeout", text.timeout)
+              .header("Content-Type", "application/sparql-update")
+              .POST(text.body());
+      HttpResponse<InputStream> response =
+          client.send(key == null ? request : request.header("Idempotency-Key", key));
+      response.body().close();
+      System.out.println(
+          "Committed at version " + response.headers().firstValue("Hindsight-Version").orElse("?"));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.hindsight.cli.config;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The file {@code cluster.json}. Stores and mirrors are those that the cluster was born with: from
+ * then on the ledger has the layout.
+ *
+ * @param id tells this cluster's nodes from any other's
+ * @param tls whether nodes use the credentials that lie beside the file
+ */
+public record ClusterConfig(
+    int format,
+    @JsonProperty(required = true) String id,
+    boolean tls,
+    @JsonProperty(required = true) Settings settings,
+    List<StoreConfig> stores,
+    List<Mirror> mirrors,
+    List<NodeConfig> nodes) {
+  public static final String FILE_NAME = "cluster.json";
+  static final int FORMAT = 1;
+
+  /** A store, with the voters of each of its shards. */
+  public record StoreConfig(
+      @JsonProperty(required = true) String name, List<List<String>> shards) {}
+
+  /** The nodes of {@code host} keep a read-only copy of {@code store}. */
+  public record Mirror(String store, String host) {
+    public static Mirror parse(String text) {
+      String[] sides = text.split("=", -1);
+      Usage.require(sides.length == 2, "a mirror is written STORE=OTHER, not '" + text + "'");
+      return new Mirror(sides[0], sides[1]);
+    }
+  }
+
+  public static ClusterConfig read(Path file) throws IOException {
+    try {
+      JsonNode tree = Json.MAPPER.readTree(TextFiles.read(file));
+      Usage.require(
+          tree.path("format").asInt() == FORMAT,
+          file + " is not a cluster configuration of format " + FORMAT);
+      return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+    } catch (JsonProcessingException failure) {
+      throw Usage.error(file + " is malformed: " + failure.getOriginalMessage());
+    }
+  }
+
+  public void write(Path file) throws IOException {
+    TextFiles.writePrivate(file, Json.pretty(this) + "\n");
+  }
+
+  public NodeConfig node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> Usage.error("the cluster has no node called " + name));
+  }
+
+  public List<NodeConfig> nodesWith(Role role) {
+    return nodes.stream().filter(node -> node.has(role)).toList();
+  }
+
+  public List<String> namesWith(Role role) {
+    return nodesWith(role).stream().map(NodeConfig::name).toList();
+  }
+
+  public List<URI> gateways() {
+    return nodesWith(Role.GATEWAY).stream()
+        .map(node -> URI.create((tls ? "https://" : "http://") + node.httpAddress()))
+        .toList();
+  }
+
+  public Layout firstLayout() {
+    Layout layout = Layout.EMPTY;
+    for (StoreConfig store : stores) {
+      layout = layout.with(new LayoutChange.AddStore(store.name(), store.shards()));
+    }
+    for (Mirror mirror : mirrors) {
+      layout = layout.with(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
+    }
+    return layout;
+  }
+
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+    return new ClusterConfig(format, id, tls, settings, stores, mirrors, newNodes);
+  }
+
+  /** Adds the node, or puts it in the place of its namesake. */
+  public ClusterConfig withNode(NodeConfig node) {
+    Map<String, NodeConfig> byName = new LinkedHashMap<>();
+    nodes.forEach(old -> byName.put(old.name(), old));
+    byName.put(node.name(), node);
+    return withNodes(List.copyOf(byName.values()));
+  }
+
+  public ClusterConfig withSettings(Settings newSettings) {
+    return new ClusterConfig(format, id, tls, newSettings, stores, mirrors, nodes);
+  }
+}

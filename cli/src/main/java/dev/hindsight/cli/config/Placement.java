@@ -1,0 +1,144 @@
+package dev.hindsight.cli.config;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which node plays what. The members of a group (a shard's copies, the ledger, the
+ * planners, the gateways) always go to different nodes, and to different zones as far as there are
+ * zones.
+ */
+public final class Placement {
+  /** Gives a node its addresses once its roles are known. */
+  public interface Addressing {
+    NodeConfig of(int index, String name, List<Role> roles);
+  }
+
+  /** A node that can take roles. */
+  public record Site(String name, String zone) {}
+
+  private static final class Slot {
+    final Site site;
+    final Set<Role> roles = EnumSet.noneOf(Role.class);
+    final Set<String> groups = new HashSet<>();
+    int load;
+
+    Slot(Site site) {
+      this.site = site;
+    }
+  }
+
+  private final List<Slot> slots = new ArrayList<>();
+  private final boolean packed;
+
+  private Placement(List<Site> sites) {
+    sites.forEach(site -> slots.add(new Slot(site)));
+    packed = !sites.isEmpty();
+  }
+
+  /**
+   * Places a new cluster.
+   *
+   * @param sites the nodes to pack the roles into, or none to give each role a node of its own
+   * @param tls whether these are real machines, which get five ledger members if there is room
+   */
+  public static ClusterConfig place(
+      Topology topology, List<Site> sites, boolean tls, Settings settings, Addressing addressing) {
+    Placement placement = new Placement(sites);
+    int room = sites.isEmpty() ? Integer.MAX_VALUE : sites.size();
+    int ledgers = room < 3 ? 1 : (room >= 5 && (tls || topology.replicas() >= 5)) ? 5 : 3;
+    placement.spread(Role.GATEWAY, or(topology.gateways(), Math.min(2, room)));
+    placement.spread(Role.LEDGER, or(topology.ledgers(), ledgers));
+    placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));
+    List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
+    for (String store : topology.stores()) {
+      List<List<String>> shards = new ArrayList<>();
+      for (int shard = 0; shard < topology.shards(); shard++) {
+        shards.add(
+            placement.spread(
+                Role.REPLICA, topology.replicas(), store, replicaPrefix(store, shard)));
+      }
+      stores.add(new ClusterConfig.StoreConfig(store, shards));
+    }
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (Slot slot : placement.slots) {
+      // A node with nothing to do yet can take shards later.
+      List<Role> roles = slot.roles.isEmpty() ? List.of(Role.REPLICA) : List.copyOf(slot.roles);
+      nodes.add(addressing.of(nodes.size(), slot.site.name(), roles));
+    }
+    ClusterConfig config =
+        new ClusterConfig(
+            ClusterConfig.FORMAT,
+            UUID.randomUUID().toString(),
+            tls,
+            settings,
+            stores,
+            topology.mirrors(),
+            nodes);
+    config.firstLayout();
+    return config;
+  }
+
+  /** Followed by a number, this names a process that holds one copy of the shard. */
+  public static String replicaPrefix(String store, int shard) {
+    return store + "-s" + shard + "-r";
+  }
+
+  private static int or(@Nullable Integer given, int otherwise) {
+    return given == null ? otherwise : given;
+  }
+
+  private void spread(Role role, int count) {
+    spread(role, count, role.toString(), role + "-");
+  }
+
+  private List<String> spread(Role role, int count, String group, String namePrefix) {
+    Usage.require(
+        !packed || count <= slots.size(),
+        "%d %ss need as many nodes, but there are only %d".formatted(count, role, slots.size()));
+    List<Slot> chosen = new ArrayList<>();
+    while (chosen.size() < count) {
+      Slot slot = packed ? best(chosen, group) : fresh(namePrefix + (chosen.size() + 1));
+      slot.roles.add(role);
+      slot.groups.add(group);
+      slot.load += weight(role);
+      chosen.add(slot);
+    }
+    return chosen.stream().map(slot -> slot.site.name()).toList();
+  }
+
+  private Slot fresh(String name) {
+    slots.add(new Slot(new Site(name, "")));
+    return slots.getLast();
+  }
+
+  private Slot best(List<Slot> chosen, String group) {
+    Map<String, Long> byZone =
+        chosen.stream()
+            .collect(Collectors.groupingBy(slot -> slot.site.zone(), Collectors.counting()));
+    return slots.stream()
+        .filter(slot -> !chosen.contains(slot))
+        .min(
+            Comparator.<Slot>comparingLong(slot -> byZone.getOrDefault(slot.site.zone(), 0L))
+                .thenComparingInt(slot -> slot.load)
+                .thenComparing(slot -> !slot.groups.contains(group)))
+        .orElseThrow();
+  }
+
+  /** Gateways are the busiest, and a ledger member's delay is every query's delay. */
+  private static int weight(Role role) {
+    return switch (role) {
+      case GATEWAY -> 4;
+      case LEDGER -> 3;
+      case REPLICA, PLANNER -> 1;
+    };
+  }
+}

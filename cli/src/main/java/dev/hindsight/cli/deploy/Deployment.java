@@ -1,0 +1,114 @@
+package dev.hindsight.cli.deploy;
+
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Placement;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Secrets;
+import dev.hindsight.cli.config.Settings;
+import dev.hindsight.cli.config.TextFiles;
+import dev.hindsight.cli.config.Topology;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.wire.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The operator's folder of a cluster on real machines: the configuration, the authority, the first
+ * token, and under {@code nodes/NAME} the files that each node needs beside its configuration.
+ */
+public final class Deployment {
+  private Deployment() {}
+
+  public static ClusterConfig create(
+      Path folder, Topology topology, Settings settings, List<Host> hosts, int httpPort)
+      throws IOException {
+    Usage.require(
+        !Files.exists(folder.resolve(ClusterConfig.FILE_NAME)),
+        folder + " already holds a cluster; 'cluster add-node' adds to it");
+    List<Placement.Site> sites =
+        IntStream.range(0, hosts.size())
+            .mapToObj(index -> new Placement.Site(nameOf(index, hosts), hosts.get(index).zone()))
+            .toList();
+    Set<String> taken = new HashSet<>(hosts.stream().map(Host::address).toList());
+    ClusterConfig config =
+        Placement.place(
+            topology,
+            sites,
+            true,
+            settings,
+            (index, name, roles) -> node(name, roles, hosts.get(index), httpPort, taken));
+    Secrets secrets = new Secrets(folder);
+    Authority authority = Authority.create(secrets);
+    authority.issue(Secrets.OPERATOR, Secrets.OPERATOR, secrets);
+    TextFiles.writePrivate(secrets.adminToken(), GatewaySettings.newToken() + "\n");
+    for (NodeConfig node : config.nodes()) {
+      equip(node, authority, secrets);
+    }
+    config.write(folder.resolve(ClusterConfig.FILE_NAME));
+    return config;
+  }
+
+  /** A node is called after its host where that is a plain name that no other node shares. */
+  private static String nameOf(int index, List<Host> hosts) {
+    String host = hosts.get(index).host();
+    boolean usable =
+        host.matches("[a-z]([a-z0-9-]{0,61}[a-z0-9])?")
+            && !host.matches("node-[0-9]+|localhost|" + Secrets.OPERATOR)
+            && hosts.stream().filter(other -> other.host().equals(host)).count() == 1;
+    return usable ? host : "node-" + (index + 1);
+  }
+
+  /**
+   * Describes a node. A gateway takes the first port from {@code httpPort} that its host has free.
+   */
+  private static NodeConfig node(
+      String name, List<Role> roles, Host host, int httpPort, Set<String> taken) {
+    String http = null;
+    for (int port = httpPort; roles.contains(Role.GATEWAY) && http == null; port++) {
+      String address = host.host() + ":" + Usage.port(port);
+      http = taken.add(address) ? address : null;
+    }
+    return new NodeConfig(name, roles, host.address(), http, host.zone(), Map.of());
+  }
+
+  /** Adds a node, or moves one of that name, and returns the configuration to write. */
+  public static ClusterConfig put(
+      Path folder, ClusterConfig config, String name, List<Role> roles, Host host, int httpPort)
+      throws IOException {
+    Usage.require(
+        name.matches("[a-z]([a-z0-9-]{0,61}[a-z0-9])?") && !name.equals(Secrets.OPERATOR),
+        "a node's name is lower-case letters, digits and '-', not '" + name + "'");
+    Set<String> taken = new HashSet<>();
+    config.nodes().stream()
+        .filter(other -> !other.name().equals(name))
+        .flatMap(other -> Stream.of(other.address(), other.http()))
+        .filter(Objects::nonNull)
+        .forEach(taken::add);
+    Usage.require(taken.add(host.address()), "another node already has " + host.address());
+    NodeConfig node = node(name, roles, host, httpPort, taken);
+    Secrets secrets = new Secrets(folder);
+    equip(node, Authority.read(secrets), secrets);
+    return config.withNode(node);
+  }
+
+  private static void equip(NodeConfig node, Authority authority, Secrets operator)
+      throws IOException {
+    Secrets own = operator.issuedTo(node.name());
+    authority.issue(node.name(), ((Address.Tcp) Address.parse(node.address())).host(), own);
+    TextFiles.writePrivate(
+        own.folder().resolve("node.env"), "HINDSIGHT_NODE=" + node.name() + "\n");
+    if (node.has(Role.GATEWAY)) {
+      TextFiles.writePrivate(own.adminToken(), TextFiles.read(operator.adminToken()));
+    }
+  }
+}

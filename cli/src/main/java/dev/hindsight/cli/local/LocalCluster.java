@@ -1,0 +1,261 @@
+package dev.hindsight.cli.local;
+
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Placement;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Settings;
+import dev.hindsight.cli.config.Topology;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.node.NodeState;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster whose nodes are processes on this machine. It holds no resources: everything that it
+ * knows is in its folder, so any process can pick the cluster up.
+ */
+public final class LocalCluster {
+  private static final String LOOPBACK = "127.0.0.1:";
+  private static final Duration START_LIMIT = Duration.ofMinutes(10);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(20);
+
+  private final Path folder;
+  private ClusterConfig config;
+
+  private LocalCluster(Path folder, ClusterConfig config) throws IOException {
+    this.folder = folder.toRealPath();
+    this.config = config;
+  }
+
+  public static boolean existsIn(Path folder) {
+    return Files.exists(folder.resolve(ClusterConfig.FILE_NAME));
+  }
+
+  public static LocalCluster open(Path folder) throws IOException {
+    Usage.require(existsIn(folder), "there is no cluster in " + folder);
+    return new LocalCluster(folder, ClusterConfig.read(folder.resolve(ClusterConfig.FILE_NAME)));
+  }
+
+  /**
+   * Writes a new cluster's configuration, and starts nothing.
+   *
+   * @param processes how many processes to pack the roles into, or 0 for one each
+   * @param port the first gateway's
+   * @param nodePort the first TCP port between nodes, or 0 for Unix sockets where there are any
+   */
+  public static LocalCluster create(
+      Path folder, Topology topology, Settings settings, int processes, int port, int nodePort)
+      throws IOException {
+    List<Placement.Site> sites =
+        IntStream.rangeClosed(1, processes)
+            .mapToObj(number -> new Placement.Site("node-" + number, ""))
+            .toList();
+    int firstTcpPort = (nodePort == 0 && !Address.Unix.isSupported()) ? port + 100 : nodePort;
+    ClusterConfig config =
+        Placement.place(
+            topology,
+            sites,
+            false,
+            settings,
+            (index, name, roles) ->
+                new NodeConfig(
+                    name,
+                    roles,
+                    firstTcpPort == 0 ? unixAddress() : loopback(firstTcpPort + index),
+                    null,
+                    null,
+                    Map.of()));
+    config = withGatewaysFrom(config, port);
+    config.write(folder.resolve(ClusterConfig.FILE_NAME));
+    return new LocalCluster(folder, config);
+  }
+
+  private static String unixAddress() {
+    return "@hindsight-" + UUID.randomUUID();
+  }
+
+  private static String loopback(int port) {
+    return LOOPBACK + Usage.port(port);
+  }
+
+  public static ClusterConfig withGatewaysFrom(ClusterConfig config, int port) {
+    List<NodeConfig> gateways = config.nodesWith(Role.GATEWAY);
+    return config.withNodes(
+        config.nodes().stream()
+            .map(
+                node ->
+                    node.has(Role.GATEWAY)
+                        ? node.withHttp(loopback(port + gateways.indexOf(node)))
+                        : node)
+            .toList());
+  }
+
+  public ClusterConfig config() {
+    return config;
+  }
+
+  /** False for the folder of a cluster on real machines, whose processes are not ours to run. */
+  public boolean isLocal() {
+    return !config.tls();
+  }
+
+  public void requireLocal() {
+    Usage.require(isLocal(), "this cluster's nodes are started and stopped on their own machines");
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** Nodes read the configuration when they start. */
+  public void reconfigure(ClusterConfig changed) throws IOException {
+    changed.write(folder.resolve(ClusterConfig.FILE_NAME));
+    config = changed;
+  }
+
+  /** The prefix with the first number that no node has, or has left a folder under. */
+  public String freeName(String prefix) {
+    return IntStream.iterate(1, number -> number + 1)
+        .mapToObj(number -> prefix + number)
+        .filter(name -> !names().contains(name))
+        .filter(name -> !Files.exists(folder.resolve("nodes").resolve(name)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Adds a node, on the next free addresses, to the configuration. */
+  public NodeConfig addNode(String namePrefix, Role role) throws IOException {
+    String name = freeName(namePrefix);
+    String address =
+        Address.parse(config.nodes().getLast().address()) instanceof Address.Tcp last
+            ? loopback(last.port() + 1)
+            : unixAddress();
+    String http = role == Role.GATEWAY ? loopback(config.gateways().getLast().getPort() + 1) : null;
+    NodeConfig node = new NodeConfig(name, List.of(role), address, http, null, Map.of());
+    reconfigure(config.withNode(node));
+    return node;
+  }
+
+  public NodeProcess process(String name) {
+    return new NodeProcess(folder, config.node(name));
+  }
+
+  public List<String> names() {
+    return config.nodes().stream().map(NodeConfig::name).toList();
+  }
+
+  public Operator connect() {
+    return new Operator(config, folder);
+  }
+
+  /**
+   * Starts every stopped node, and returns once all are ready. If one cannot start, those that this
+   * call started are stopped again.
+   *
+   * @param progress hears the number of nodes that are ready
+   */
+  public void up(IntConsumer progress) throws IOException {
+    Map<String, Process> started = new LinkedHashMap<>();
+    try (Operator operator = connect()) {
+      for (String name : names()) {
+        if (process(name).find().isEmpty()) {
+          started.put(name, launch(name));
+        }
+      }
+      await(operator, names(), started, NodeState::isReady, progress);
+    } catch (IOException | RuntimeException failure) {
+      started.values().forEach(process -> process.destroyForcibly().onExit().join());
+      throw failure;
+    }
+  }
+
+  /**
+   * Starts one node. It returns once the node listens, which may be long before it has caught up.
+   */
+  public void start(String name) throws IOException {
+    Usage.require(process(name).find().isEmpty(), name + " is already running");
+    Map<String, Process> started = Map.of(name, launch(name));
+    try (Operator operator = connect()) {
+      await(operator, List.of(name), started, NodeState::answers, _ -> {});
+    }
+  }
+
+  private Process launch(String name) throws IOException {
+    requireLocal();
+    return process(name).start(Sizing.ofThisMachine(config));
+  }
+
+  private void await(
+      Operator operator,
+      List<String> nodes,
+      Map<String, Process> started,
+      Predicate<NodeState> goal,
+      IntConsumer progress)
+      throws IOException {
+    List<String> waiting = new ArrayList<>(nodes);
+    Predicate<String> exited = name -> started.containsKey(name) && !started.get(name).isAlive();
+    Patience.await(
+        START_LIMIT,
+        () -> {
+          operator
+              .reports(waiting)
+              .forEach(
+                  (name, report) -> {
+                    if (goal.test(report.state())) {
+                      waiting.remove(name);
+                    }
+                  });
+          progress.accept(nodes.size() - waiting.size());
+          return waiting.isEmpty() || nodes.stream().anyMatch(exited);
+        });
+    Optional<String> dead = nodes.stream().filter(exited).findFirst();
+    if (dead.isPresent()) {
+      throw process(dead.get()).exitFailure();
+    }
+    if (!waiting.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "not ready after %d minutes: %s (see %s)"
+              .formatted(
+                  START_LIMIT.toMinutes(), String.join(", ", waiting), folder.resolve("logs")));
+    }
+  }
+
+  /** Stops all nodes: gateways first, so that what they have learned reaches the planners. */
+  public void down() {
+    stop(config.namesWith(Role.GATEWAY));
+    stop(names());
+  }
+
+  /** Kills every node and deletes the folder. */
+  public void destroy() throws IOException {
+    names().forEach(name -> process(name).kill());
+    Folders.delete(folder);
+  }
+
+  /** Asks nodes to stop, and kills those that do not. */
+  public void stop(List<String> nodes) {
+    requireLocal();
+    List<ProcessHandle> running =
+        nodes.stream().flatMap(name -> process(name).find().stream()).toList();
+    running.forEach(ProcessHandle::destroy);
+    Patience.await(STOP_LIMIT, () -> running.stream().allMatch(NodeProcess::hasGone));
+    nodes.forEach(name -> process(name).kill());
+  }
+}

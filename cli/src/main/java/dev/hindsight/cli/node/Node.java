@@ -1,0 +1,202 @@
+package dev.hindsight.cli.node;
+
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.NodeConfig;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Secrets;
+import dev.hindsight.cli.config.TextFiles;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.deploy.Host;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.replica.ShardStatus;
+import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process: the roles that the configuration gives it, on one network and in one folder. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final ClusterConfig config;
+  private final NodeConfig self;
+  private final Secrets secrets;
+  private final @Nullable String listenHost;
+  private final long life = ThreadLocalRandom.current().nextLong();
+
+  /** What has been started, the latest first. */
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+
+  /** For each role, what it is waiting for, or nothing once it is ready. */
+  private final List<Supplier<Stream<String>>> waits = new ArrayList<>();
+
+  private Supplier<List<ShardStatus>> shards = List::of;
+
+  private Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
+    this.config = ClusterConfig.read(configFile);
+    this.self = config.node(name);
+    this.secrets = Secrets.of(name, configFile);
+    this.listenHost = listenHost;
+  }
+
+  /** The entry of a local cluster's processes: configuration, name, folder and loops. */
+  public static void main(String[] arguments) {
+    try {
+      run(
+          Path.of(arguments[0]),
+          arguments[1],
+          Path.of(arguments[2]),
+          Integer.parseInt(arguments[3]),
+          null);
+    } catch (IOException | RuntimeException failure) {
+      System.exit(Usage.report(failure));
+    }
+  }
+
+  /**
+   * Runs a node until the process is told to end.
+   *
+   * @param loops 0 for the configuration's number, or else one a core
+   */
+  static void run(Path configFile, String name, Path data, int loops, @Nullable String listenHost)
+      throws IOException {
+    Node node = new Node(configFile, name, listenHost);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop));
+    Fiber.await(node.start(data, loops));
+  }
+
+  /** The result fails if the node must not go on. */
+  private CompletableFuture<?> start(Path data, int loops) throws IOException {
+    DataFolder folder = keep(DataFolder.claim(data, config.id(), self.name()));
+    NettyNetwork network =
+        keep(secrets.connect(config, self.name(), loops > 0 ? loops : defaultLoops()));
+    self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));
+    Address own = Address.parse(self.address());
+    network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
+    LedgerClient ledger = keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER)));
+    if (self.has(Role.LEDGER)) {
+      startLedger(folder.of(Role.LEDGER), network);
+    }
+    if (self.has(Role.PLANNER)) {
+      startPlanner(folder.of(Role.PLANNER), network);
+    }
+    if (self.has(Role.REPLICA)) {
+      startReplica(folder.of(Role.REPLICA), network, ledger);
+    }
+    if (self.has(Role.GATEWAY)) {
+      startGateway(folder.of(Role.GATEWAY), network, ledger);
+    }
+    network.serve(Service.NODE, new NodeControl(this::report));
+    LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
+    return keep(AddressWatch.start(self, network, ledger)).displaced();
+  }
+
+  private int defaultLoops() {
+    return config
+        .settings()
+        .loops()
+        .getOrDefault(
+            Collections.min(self.roles()),
+            Math.min(16, Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** A machine's own name often means loopback to it, so such a node listens on every address. */
+  private Address.Tcp local(Address.Tcp known) {
+    boolean named =
+        config.tls() && !Host.isNumeric(known.host()) && !known.host().equals("localhost");
+    return new Address.Tcp(
+        listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
+  }
+
+  private void startLedger(Path folder, Network network) {
+    LedgerServer member =
+        keep(
+            LedgerServer.start(
+                folder, config.namesWith(Role.LEDGER), network, config.firstLayout()));
+    waits.add(() -> member.isReady() ? Stream.empty() : Stream.of("ledger: " + member.state()));
+  }
+
+  private void startPlanner(Path folder, Network network) {
+    PlannerServer planner =
+        keep(PlannerServer.start(folder, config.namesWith(Role.PLANNER), network));
+    waits.add(() -> planner.ready().isDone() ? Stream.empty() : Stream.of("planner: replaying"));
+  }
+
+  private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
+    ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger));
+
+    shards = replica::status;
+    waits.add(
+        () ->
+            replica.ready()
+                ? Stream.empty()
+                : Stream.of(
+                    "replica: "
+                        + replica.status().stream()
+                            .filter(shard -> !shard.isServing())
+                            .map(ShardStatus::state)
+                            .findFirst()
+                            .orElse("waiting for the ledger")));
+  }
+
+  private void startGateway(Path folder, NettyNetwork network, LedgerClient ledger)
+      throws IOException {
+    Address.Tcp http = local(self.httpAddress());
+    GatewaySettings settings =
+        new GatewaySettings(
+            http.host(),
+            http.port(),
+            folder,
+            config.tls()
+                ? GatewaySettings.hashToken(TextFiles.read(secrets.adminToken()).strip())
+                : null,
+            config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
+            config.settings().allowedOrigins(),
+            config.settings().allowedAddresses());
+    LOG.info("{} {} {}", settings.port(), network.self(), ledger.latest());
+  }
+
+  private NodeReport report() {
+    String waiting = waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
+    return new NodeReport(
+        waiting.isEmpty() ? NodeState.READY : NodeState.STARTING,
+        waiting,
+        life,
+        shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList());
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  private void stop() {
+    for (AutoCloseable part : parts) {
+      try {
+        part.close();
+      } catch (Exception failure) {
+        LOG.warn("Could not stop {} cleanly", part.getClass().getSimpleName(), failure);
+      }
+    }
+  }
+}

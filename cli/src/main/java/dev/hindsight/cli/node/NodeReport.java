@@ -1,0 +1,32 @@
+package dev.hindsight.cli.node;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+
+/**
+ * A node's answer on {@link Service#NODE}.
+ *
+ * @param waitingFor why it is not ready, or the empty string
+ * @param life random, and new at each start
+ * @param readyShards the shards of which its copy has caught up
+ */
+public record NodeReport(NodeState state, String waitingFor, long life, List<Integer> readyShards) {
+  public static final NodeReport UNREACHABLE =
+      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of());
+
+  byte[] encode() {
+    return new Encoder()
+        .string(state.name())
+        .string(waitingFor)
+        .fixed(life)
+        .list(readyShards, (out, shard) -> out.number(shard))
+        .toBytes();
+  }
+
+  public static NodeReport decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    return new NodeReport(
+        NodeState.valueOf(in.string()), in.string(), in.fixed(), in.list(Decoder::natural));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.hindsight.cli.config;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlacementTest {
+  private static final List<String> STORES = List.of("a", "b", "c", "d");
+
+  private static ClusterConfig place(Topology topology, int nodes, int zones) {
+    List<Placement.Site> sites =
+        IntStream.range(0, nodes)
+            .mapToObj(index -> new Placement.Site("n" + index, "zone" + index * zones / nodes))
+            .toList();
+    return Placement.place(
+        topology,
+        sites,
+        zones > 1,
+        Settings.DEFAULT,
+        (index, name, roles) ->
+            new NodeConfig(
+                name,
+                roles,
+                "@" + name,
+                null,
+                nodes == 0 ? null : sites.get(index).zone(),
+                Map.of()));
+  }
+
+  @Test
+  void byDefaultEveryRoleAndCopyHasAProcess() {
+    ClusterConfig config = place(Topology.of(STORES, 2, 3, 2), 0, 1);
+    assertEquals(4 * 2 * 3 + 2 + 3 + 3, config.nodes().size());
+    for (NodeConfig node : config.nodes()) {
+      assertEquals(1, node.roles().size());
+      assertEquals(
+          node.has(Role.REPLICA) ? 1 : 0, config.firstLayout().shardsOn(node.name()).size());
+    }
+  }
+
+  @Test
+  void packingKeepsAShardsCopiesApartAndUsesEveryNode() {
+    for (int nodes = 3; nodes <= 32; nodes++) {
+      ClusterConfig config = place(Topology.of(STORES, 2, 3, 2), nodes, 1);
+      Layout layout = config.firstLayout();
+      layout.shards().forEach(shard -> assertEquals(3, Set.copyOf(shard.voters()).size()));
+      assertEquals(3, config.nodesWith(Role.LEDGER).size());
+      for (String replica : config.namesWith(Role.REPLICA)) {
+        assertFalse(layout.shardsOn(replica).isEmpty(), replica + " of " + nodes);
+      }
+    }
+  }
+
+  @Test
+  void losingAZoneLeavesEveryMajority() {
+    for (int nodes = 6; nodes <= 60; nodes++) {
+      ClusterConfig config = place(Topology.of(STORES, 3, 3, 3), nodes, 3);
+      List<List<String>> groups = new ArrayList<>(List.of(config.namesWith(Role.LEDGER)));
+      assertEquals(5, groups.getFirst().size());
+      config.stores().forEach(store -> groups.addAll(store.shards()));
+      for (List<String> group : groups) {
+        List<String> zones = group.stream().map(name -> config.node(name).zone()).toList();
+        zones.forEach(zone -> assertTrue(2 * Collections.frequency(zones, zone) < zones.size()));
+      }
+    }
+  }
+
+  @Test
+  void tooFewNodesForTheCopiesIsRefused() {
+    assertEquals(
+        "3 replicas need as many nodes, but there are only 2",
+        assertThrows(HindsightException.class, () -> place(Topology.of(STORES, 1, 3, 1), 2, 1))
+            .getMessage());
+  }
+
+  @Test
+  void configurationSurvivesItsFileAndAnEditorsMarks(@TempDir Path folder) throws IOException {
+    ClusterConfig config = place(Topology.of(STORES, 2, 3, 2), 5, 3);
+    Path file = folder.resolve("cluster.json");
+    config.write(file);
+    Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
+    assertEquals(config, ClusterConfig.read(file));
+
+    Files.writeString(file, Files.readString(file).replace("\"format\" : 1", "\"format\" : 2"));
+    assertThrows(HindsightException.class, () -> ClusterConfig.read(file));
+  }
+}

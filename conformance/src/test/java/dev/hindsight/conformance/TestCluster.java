@@ -1,0 +1,97 @@
+package dev.hindsight.conformance;
+
+import dev.hindsight.cli.Main;
+import dev.hindsight.cli.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** A real cluster of processes for a test. Closing it kills them and deletes its folder. */
+public final class TestCluster implements AutoCloseable {
+  private static final int FIRST_PORT = 21_000;
+  private static final int BLOCKS = 500;
+  private static final int BLOCK_PORTS = 16;
+
+  private final Path folder;
+  private final Thread onExit = new Thread(this::destroy);
+
+  private TestCluster(Path folder) {
+    this.folder = folder;
+    Runtime.getRuntime().addShutdownHook(onExit);
+  }
+
+  /** Runs {@code cluster up} with these options, in a new folder and on free ports. */
+  public static TestCluster up(String... options) throws IOException {
+    TestCluster cluster = new TestCluster(Files.createTempDirectory("hindsight-test-"));
+    List<String> arguments = new ArrayList<>(List.of("up", "--port", String.valueOf(freePorts())));
+    arguments.addAll(List.of(options));
+    cluster.command(arguments.toArray(String[]::new));
+    return cluster;
+  }
+
+  /** The first of sixteen free ports, below those that the system gives to outgoing connections. */
+  public static int freePorts() {
+    while (true) {
+      int first = FIRST_PORT + BLOCK_PORTS * ThreadLocalRandom.current().nextInt(BLOCKS);
+      if (IntStream.range(first, first + BLOCK_PORTS).allMatch(TestCluster::isFree)) {
+        return first;
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return probe.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  /** Runs a {@code cluster} command on this cluster, such as {@code "start", "node-1"}. */
+  public void command(String... arguments) {
+    List<String> all = new ArrayList<>(List.of("cluster"));
+    all.addAll(List.of(arguments));
+    all.addAll(List.of("--dir", folder.toString()));
+    if (Main.run(all.toArray(String[]::new)) != 0) {
+      throw new IllegalStateException("failed: hindsight " + String.join(" ", all));
+    }
+  }
+
+  /** For its configuration, and its nodes' processes and folders. */
+  public LocalCluster local() {
+    try {
+      return LocalCluster.open(folder);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** The first gateway's base address. */
+  public URI gateway() {
+    return local().config().gateways().getFirst();
+  }
+
+  private void destroy() {
+    try {
+      if (LocalCluster.existsIn(folder)) {
+        local().destroy();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(onExit);
+    destroy();
+  }
+}

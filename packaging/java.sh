@@ -1,0 +1,65 @@
+# Shared by the launchers and by CI: finds the tools, and starts the program.
+# The caller sets $tools to a folder in which missing tools may be installed.
+
+fail() {
+  echo "hindsight: $1" >&2
+  exit 1
+}
+
+is_jdk_25() {
+  [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
+}
+
+# Installs one conda-forge package under $tools. Fails if there is no conda client.
+conda_install() {
+  local folder=$1 client
+  shift
+  for client in micromamba mamba conda; do
+    if command -v "$client" >/dev/null; then
+      echo "Installing $1 into $folder..." >&2
+      "$client" create -q -y -p "$folder" --override-channels -c conda-forge "$@" >&2 </dev/null
+      return
+    fi
+  done
+  return 1
+}
+
+find_java() {
+  local on_path candidate
+  on_path=$(readlink -f "$(command -v java || true)" 2>/dev/null || true)
+  for candidate in "${JAVA_HOME:-}" "${on_path%/bin/java}" "$tools/jdk/lib/jvm" /usr/lib/jvm/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/*/Contents/Home \
+    "${HOME:-}"/.sdkman/candidates/java/*; do
+    if is_jdk_25 "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  conda_install "$tools/jdk" openjdk=25 && is_jdk_25 "$tools/jdk/lib/jvm" ||
+    fail "no JDK 25 found; install one (https://adoptium.net) and set JAVA_HOME to it"
+  export JAVA_HOME=$tools/jdk/lib/jvm
+}
+
+find_maven() {
+  PATH=$PATH:$tools/maven/bin
+  command -v mvn >/dev/null || conda_install "$tools/maven" maven ||
+    fail "no Maven found; install it (https://maven.apache.org) and put mvn on the PATH"
+}
+
+# run_hindsight LIB ARGUMENT...
+run_hindsight() {
+  local lib=$1 tuning
+  shift
+  case ${1:-} in
+    node) tuning="-XX:MaxRAMPercentage=50 -XX:MaxGCPauseMillis=15 -XX:+ExitOnOutOfMemoryError" ;;
+    bench | faults) tuning="-XX:MaxRAMPercentage=40 -XX:MaxGCPauseMillis=10" ;;
+    demo) tuning="-Xmx1500m" ;;
+    *) tuning="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m" ;;
+  esac
+  # The options are split into words on purpose.
+  exec "$JAVA_HOME/bin/java" --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED \
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    -XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled \
+    -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 $tuning ${HINDSIGHT_JAVA_OPTIONS:-} \
+    -cp "$lib/*" dev.hindsight.cli.Main "$@"
+}
