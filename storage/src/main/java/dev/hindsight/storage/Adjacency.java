@@ -13,28 +13,40 @@ import java.util.List;
  * are objects; backward, the reverse. A tag is {@code graph number << 1 | deleted}.
  *
  * <p>The columns are the distinct keys of each predicate, each key's first row, the values and the
- * tags. A directory cuts each predicate's range of keys into equal buckets of about four keys, so
- * finding a key takes a step or two.
+ * tags. A directory finds a key: a bitmap over each predicate's range of keys, in longs that hold
+ * 32 bits and the index of their first key. Where keys are dense, a bit is one ordinal and counting
+ * bits gives the index. Where they are sparse, a bit covers {@code 2^shift} ordinals and a short
+ * search follows.
  */
 final class Adjacency {
-  private static final int KEYS_PER_BUCKET = 4;
+  private static final int WORD_BITS = 5;
+  private static final int WORD_MASK = (1 << WORD_BITS) - 1;
 
-  /** One predicate: the ordinals and indexes of its keys, and its part of the directory. */
+  /** At least, so the directory takes at most four bytes a key. */
+  private static final int KEYS_PER_WORD = 2;
+
+  /** One predicate: the ordinals and indexes of its keys, its rows, and where its directory is. */
   record Part(
       int predicate,
       int lowest,
       int highest,
       int firstKey,
       int endKey,
-      int firstBucket,
-      int shift) {}
+      int firstRow,
+      int endRow,
+      long directory,
+      int shift) {
+    boolean hasOneRowPerKey() {
+      return endRow - firstRow == endKey - firstKey;
+    }
+  }
 
   final Part[] parts;
   final Column keys;
-  final Column starts;
+  private final Column starts;
   final Column values;
   private final Column tags;
-  private final Column directory;
+  private final MemorySegment file;
   private final int[] predicates;
 
   /** False when every tag is 0, and none is stored. */
@@ -52,6 +64,8 @@ final class Adjacency {
                         in.natural(),
                         in.natural(),
                         in.natural(),
+                        in.natural(),
+                        in.number(),
                         in.natural()))
             .toArray(Part[]::new);
     predicates = Arrays.stream(parts).mapToInt(Part::predicate).toArray();
@@ -60,7 +74,7 @@ final class Adjacency {
     starts = new Column(file, metadata);
     values = new Column(file, metadata);
     tags = new Column(file, metadata);
-    directory = new Column(file, metadata);
+    this.file = file;
   }
 
   /** The index of a predicate's part, or a negative number. */
@@ -73,9 +87,25 @@ final class Adjacency {
     if (key < part.lowest || key > part.highest) {
       return -1;
     }
-    int bucket = part.firstBucket + ((key - part.lowest) >>> part.shift);
-    int index = keys.lowerBound(directory.get(bucket), directory.get(bucket + 1), key);
+    int bit = (key - part.lowest) >>> part.shift;
+    long place = part.directory + (long) Long.BYTES * (bit >>> WORD_BITS);
+    long word = file.get(StoredFile.LONG, place);
+    int mask = 1 << (bit & WORD_MASK);
+    if (((int) word & mask) == 0) {
+      return -1;
+    }
+    int index = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & (mask - 1));
+    if (part.shift == 0) {
+      return index;
+    }
+    int end = (int) (file.get(StoredFile.LONG, place + Long.BYTES) >>> Integer.SIZE);
+    index = keys.lowerBound(index, end, key);
     return keys.get(index) == key ? index : -1;
+  }
+
+  /** The first row of a predicate's key, by its index, or the end of its rows. */
+  int start(Part part, int index) {
+    return part.hasOneRowPerKey() ? part.firstRow + index - part.firstKey : starts.get(index);
   }
 
   /** Among the rows of one key from the first that has a value, the end of those that have it. */
@@ -106,9 +136,10 @@ final class Adjacency {
     private final Column.Writer starts;
     private final Column.Writer values;
     private final Column.Writer tags;
-    private final Column.Writer directory;
+    private final StoredFile.Output output;
     private int[] partKeys = new int[64];
     private int partKeyCount;
+    private int partRowCount;
     private int lastPredicate;
     private int lastValue;
     private boolean repeatsTriples;
@@ -119,7 +150,7 @@ final class Adjacency {
       starts = new Column.Writer(output);
       values = new Column.Writer(output);
       tags = new Column.Writer(output);
-      directory = new Column.Writer(output);
+      this.output = output;
     }
 
     void add(int predicate, int key, int value, int tag) throws IOException {
@@ -139,6 +170,7 @@ final class Adjacency {
       }
       lastValue = value;
       values.add(value);
+      partRowCount++;
       if (tagged) {
         tags.add(tag);
       }
@@ -160,10 +192,12 @@ final class Adjacency {
                   .number(part.highest)
                   .number(part.firstKey)
                   .number(part.endKey)
-                  .number(part.firstBucket)
+                  .number(part.firstRow)
+                  .number(part.endRow)
+                  .number(part.directory)
                   .number(part.shift));
       metadata.bool(tagged);
-      for (Column.Writer column : List.of(keys, starts, values, tags, directory)) {
+      for (Column.Writer column : List.of(keys, starts, values, tags)) {
         column.finish(metadata);
       }
     }
@@ -175,19 +209,34 @@ final class Adjacency {
       int lowest = partKeys[0];
       int highest = partKeys[partKeyCount - 1];
       int shift = 0;
-      while ((highest - lowest) >>> shift > partKeyCount / KEYS_PER_BUCKET) {
+      while ((highest - lowest) >>> shift >>> WORD_BITS > partKeyCount / KEYS_PER_WORD) {
         shift++;
       }
       int firstKey = keys.size() - partKeyCount;
       parts.add(
-          new Part(lastPredicate, lowest, highest, firstKey, keys.size(), directory.size(), shift));
-      int bucket = 0;
-      for (int i = 0; i < partKeyCount; i++) {
-        for (; bucket <= (partKeys[i] - lowest) >>> shift; bucket++) {
-          directory.add(firstKey + i);
+          new Part(
+              lastPredicate,
+              lowest,
+              highest,
+              firstKey,
+              keys.size(),
+              values.size() - partRowCount,
+              values.size(),
+              output.position(),
+              shift));
+      // The last word is empty, and ends the keys of the one before it.
+      int words = ((highest - lowest) >>> shift >>> WORD_BITS) + 2;
+      int next = 0;
+      for (int number = 0; number < words; number++) {
+        long word = (long) (firstKey + next) << Integer.SIZE;
+        for (;
+            next < partKeyCount && (partKeys[next] - lowest) >>> shift >>> WORD_BITS == number;
+            next++) {
+          word |= 1L << (((partKeys[next] - lowest) >>> shift) & WORD_MASK);
         }
+        output.buffer().fixed(word);
       }
-      directory.add(keys.size());
+      partRowCount = 0;
       partKeyCount = 0;
     }
   }

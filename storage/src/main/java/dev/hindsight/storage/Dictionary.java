@@ -17,9 +17,6 @@ import java.util.Arrays;
  * with linear probing, whose slots are {@code ordinal << 6 | six bits of the hash}.
  */
 final class Dictionary {
-  /** The alternative under measurement: no hash table, and a binary search of the terms. */
-  private static final boolean SEARCH = Boolean.getBoolean("hindsight.dictionary.search");
-
   private static final int BLOCK = 16;
   private static final int MAX_SHARED = 255;
   private static final int MARK_BITS = 6;
@@ -58,9 +55,6 @@ final class Dictionary {
 
   /** A term's ordinal, or 0. The scratch slice is overwritten. */
   int find(long hash, byte[] array, int offset, int length, Slice scratch) {
-    if (SEARCH) {
-      return search(array, offset, length, scratch);
-    }
     int mark = mark(hash);
     int slot = firstSlot(hash, slotCount);
     for (long entry = slots.getLong(slot); entry != 0; entry = slots.getLong(slot)) {
@@ -72,26 +66,6 @@ final class Dictionary {
         }
       }
       slot = slot + 1 == slotCount ? 0 : slot + 1;
-    }
-    return 0;
-  }
-
-  private int search(byte[] array, int offset, int length, Slice scratch) {
-    int low = 1;
-    int high = size;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      read(middle, scratch);
-      int order =
-          Arrays.compareUnsigned(
-              scratch.array(), 0, scratch.length(), array, offset, offset + length);
-      if (order == 0) {
-        return middle;
-      } else if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
     }
     return 0;
   }
@@ -158,7 +132,7 @@ final class Dictionary {
       }
       blocks.finish(metadata.number(size));
       Column.Writer slots = new Column.Writer(output);
-      for (int slot = 0; !SEARCH && slot < ordinals.length; slot++) {
+      for (int slot = 0; slot < ordinals.length; slot++) {
         slots.add((long) ordinals[slot] << MARK_BITS | marks[slot]);
       }
       slots.finish(metadata);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * extended by one thread; readers may see some of the newer terms, which none of their rows use.
  */
 final class Link {
+  private static final int SLOTS_PER_FILTER_WORD = 8;
+
   /** The number of terms in all lower layers. */
   final int base;
 
@@ -21,6 +23,9 @@ final class Link {
 
   /** The ordinals of terms that lower layers have too, hashed by id. */
   private final int[] shared;
+
+  /** A bit for each such id, modulo the length. It is small enough to stay in the cache. */
+  private final long[] filter;
 
   private int linked;
 
@@ -36,6 +41,7 @@ final class Link {
     ids = new int[base == 0 ? 0 : capacity + 1];
     int most = base == 0 ? 0 : resolve(below, layer) + capacity - layer.termCount();
     shared = new int[2 * Integer.highestOneBit(most + most / 2 + 1)];
+    filter = new long[Math.max(1, shared.length / SLOTS_PER_FILTER_WORD)];
     index(layer);
   }
 
@@ -56,12 +62,20 @@ final class Link {
     if (id > base) {
       return id - base <= capacity ? id - base : 0;
     }
+    if (!mayHave(id)) {
+      return 0;
+    }
     for (int bucket = firstBucket(id); ; bucket = (bucket + 1) & (shared.length - 1)) {
       int ordinal = shared[bucket];
       if (ordinal == 0 || ids[ordinal] == id) {
         return ordinal;
       }
     }
+  }
+
+  /** False only if the layer lacks the term. */
+  boolean mayHave(int id) {
+    return id > base || (filter[filterWord(id)] & (1L << id)) != 0;
   }
 
   /** Turns part of a column of ordinals into ids. */
@@ -95,8 +109,13 @@ final class Link {
           bucket = (bucket + 1) & (shared.length - 1);
         }
         shared[bucket] = linked + 1;
+        filter[filterWord(id)] |= 1L << id;
       }
     }
+  }
+
+  private int filterWord(int id) {
+    return (id / Long.SIZE) & (filter.length - 1);
   }
 
   private int firstBucket(int id) {

@@ -150,8 +150,8 @@ final class Segment implements Layer {
     if (key < 0) {
       return Mention.NONE;
     }
-    int end = forward.starts.get(key + 1);
-    int first = forward.values.lowerBound(forward.starts.get(key), end, object);
+    int end = forward.start(forward.parts[part], key + 1);
+    int first = forward.values.lowerBound(forward.start(forward.parts[part], key), end, object);
     int tag = forward.findTag(first, forward.endOfValue(first, end, object), number);
     if (tag < 0) {
       return Mention.NONE;

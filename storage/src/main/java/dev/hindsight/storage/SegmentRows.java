@@ -69,10 +69,7 @@ final class SegmentRows extends Layer.Rows {
     int[] values = backward ? subjects : objects;
     int at = from;
     while (at < to && hasRow()) {
-      int end = at + Math.min(to - at, endRow - row);
-      if (keys != null) {
-        Arrays.fill(keys, at, end, key);
-      }
+      int end = at + Math.min(to - at, endOfRun() - row);
       if (predicates != null) {
         Arrays.fill(predicates, at, end, predicate);
       }
@@ -84,17 +81,43 @@ final class SegmentRows extends Layer.Rows {
           graphs[i] = segment.graphOrdinals[index.tag(row + i - at) >>> 1];
         }
       }
-      row += end - at;
+      fillKeys(keys, at, end);
       at = end;
     }
     return at;
+  }
+
+  /** Moves over rows of the current predicate. */
+  private void fillKeys(int @Nullable [] keys, int from, int to) {
+    int at = from;
+    while (at < to) {
+      if (row == endRow) {
+        stepKey();
+      }
+      int end = at + Math.min(to - at, endRow - row);
+      for (int i = at; keys != null && i < end; i++) {
+        keys[i] = key;
+      }
+      row += end - at;
+      at = end;
+    }
+  }
+
+  /** The end of the current predicate's matching rows. */
+  private int endOfRun() {
+    return wantedKey == 0 ? index.parts[nextPart - 1].endRow() : endRow;
+  }
+
+  private void stepKey() {
+    key = index.keys.get(nextKey++);
+    endRow = index.start(index.parts[nextPart - 1], nextKey);
   }
 
   @Override
   long skipAll() {
     long count = 0;
     while (hasRow()) {
-      count += (nextKey == endKey ? endRow : index.starts.get(endKey)) - row;
+      count += endOfRun() - row;
       nextKey = endKey;
       row = endRow;
     }
@@ -104,8 +127,7 @@ final class SegmentRows extends Layer.Rows {
   private boolean hasRow() {
     while (row == endRow) {
       if (nextKey < endKey) {
-        key = index.keys.get(nextKey++);
-        endRow = index.starts.get(nextKey);
+        stepKey();
       } else if (nextPart < endPart) {
         enter(index.parts[nextPart++]);
       } else {
@@ -120,15 +142,15 @@ final class SegmentRows extends Layer.Rows {
     if (wantedKey == 0) {
       nextKey = part.firstKey();
       endKey = part.endKey();
-      row = index.starts.get(nextKey);
+      row = part.firstRow();
       endRow = row;
       return;
     }
     int found = index.findKey(part, wantedKey);
     if (found >= 0) {
       key = wantedKey;
-      row = index.starts.get(found);
-      endRow = index.starts.get(found + 1);
+      row = index.start(part, found);
+      endRow = index.start(part, found + 1);
       if (wantedValue != 0) {
         row = index.values.lowerBound(row, endRow, wantedValue);
         endRow = index.endOfValue(row, endRow, wantedValue);

@@ -217,11 +217,24 @@ final class StackCursor implements ShardView.Cursor {
               && (rows instanceof SegmentRows
                   ? rowSubject == subject && rowObject == object && rowPredicate == predicate
                   : firstHeldGraph(position, rowSubject, rowPredicate, rowObject) != rowGraph);
-      if (!repeated && !isHidden(position, rowSubject, rowPredicate, rowObject, rowGraph)) {
+      if (!repeated
+          && !(isContested(rowSubject, rowObject)
+              && isHidden(position, rowSubject, rowPredicate, rowObject, rowGraph))) {
         subject = rowSubject;
         predicate = rowPredicate;
         object = rowObject;
         graph = rowGraph;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A quick test that most rows fail: whether some newer layer knows both of a row's ends. */
+  private boolean isContested(int subject, int object) {
+    for (int newer = position + 1; newer < activeCount; newer++) {
+      Link link = stack.links[active[newer]];
+      if (link.mayHave(subject) && link.mayHave(object)) {
         return true;
       }
     }

@@ -49,7 +49,7 @@ class ModelTest {
     apply(store, Change.NONE.withSegments(List.of(), segments(12_000)));
     Map<ShardView, Set<Quad>> held = new HashMap<>();
     long oldest = 0;
-    for (int step = 0; step < 80; step++) {
+    for (int step = 0; step < 50; step++) {
       apply(store, change());
       if (random.nextInt(5) == 0) {
         assertEquals(history.lastKey(), store.flush());

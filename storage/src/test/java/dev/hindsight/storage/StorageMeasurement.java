@@ -40,7 +40,7 @@ final class StorageMeasurement {
   private long sink;
 
   private StorageMeasurement(Path scratch) {
-    builder = new SegmentBuilder(scratch, 256 << 20);
+    builder = new SegmentBuilder(scratch, Long.getLong("megabytes", 256) << 20);
   }
 
   public static void main(String[] arguments) throws IOException {
