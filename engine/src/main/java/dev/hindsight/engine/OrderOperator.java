@@ -83,7 +83,7 @@ final class OrderOperator implements Operator {
     int[] ranks = TermOrder.ranks(run.terms(), values, count);
     long sign = keys.get(key).descending() ? -1 : 1;
     long[] ranked = new long[count];
-    Arrays.setAll(ranked, i -> (sign * ranks[i] << Integer.SIZE) | order[from + i]);
+    Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
     Arrays.sort(ranked);
     for (int i = 0; i < count; i++) {
       order[from + i] = (int) ranked[i];

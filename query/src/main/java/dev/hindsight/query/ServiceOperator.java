@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** SERVICE: asks each endpoint once in a run, and joins its solutions at the gateway. */
@@ -52,11 +53,8 @@ record ServiceOperator(Algebra.Service service) implements Operator {
             .map(
                 name ->
                     solutions.stream()
-                        .mapToInt(
-                            solution ->
-                                solution.get(name) instanceof Term term
-                                    ? run.terms().intern(term)
-                                    : Terms.UNBOUND)
+                        .map(solution -> Optional.ofNullable(solution.get(name)))
+                        .mapToInt(term -> term.map(run.terms()::intern).orElse(Terms.UNBOUND))
                         .toArray())
             .toArray(int[][]::new);
     Table table =

@@ -123,7 +123,7 @@ final class CostModel {
       case Operation.Test(var condition) -> Cardinalities.signature(condition, flow);
       default -> {
         long hash =
-            item.operation().getClass().getSimpleName().hashCode()
+            (long) item.operation().getClass().getSimpleName().hashCode()
                 + (item.operation() instanceof Operation.Exists exists
                     ? Objects.hashCode(exists.keep())
                     : 0);
