@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * One incarnation of one copy of a shard. Its methods are for any thread.
  *
  * <pre>
- * JOINING --incarnation--> CATCHING_UP --applied that far--> SERVING
+ * JOINING --incarnation--> CATCHING_UP --durably that far--> SERVING
  *    any state --stop, damage, or a newer incarnation--> ENDED
  * </pre>
  *
@@ -54,6 +54,7 @@ final class Replica {
   private long servesFrom;
   private long reported = -1;
   private boolean reporting;
+private boolean syncing;
   private volatile State state = State.JOINING;
 
   /** The last commit applied while serving, and otherwise -1. */
@@ -115,10 +116,11 @@ final class Replica {
   }
 
   private void publish() {
-    if (state == State.CATCHING_UP && backlog.applied() >= servesFrom) {
-      state = State.SERVING;
-      report();
-    }
+    if (state == State.CATCHING_UP && backlog.applied() >= servesFrom && !syncing) {
+ // Once this replica serves, another may fail: what it fetched must outlive a power cut by then.
+ syncing = true;
+ serial.when(disk.sync(), _ -> serve(), _ -> syncing = false);
+}
     if (state == State.SERVING) {
       readable = backlog.applied();
       while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
@@ -127,7 +129,15 @@ final class Replica {
     }
   }
 
-  /** Whether a query that needs this commit can be answered now. It takes no lock. */
+  private void serve() {
+ if (state == State.CATCHING_UP) {
+  state = State.SERVING;
+  publish();
+  report();
+ }
+}
+
+/** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
     return readable >= commit;
   }
@@ -230,8 +240,7 @@ final class Replica {
         () -> {
           long now = world.timers().nowMillis();
           failReaders(reader -> reader.deadlineMillis() <= now);
-          if (state != State.JOINING) {
-            report();
+          if (state != State.JOINING) { publish(); report();
             catchUp.poll();
           }
         });

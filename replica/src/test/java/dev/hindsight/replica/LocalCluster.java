@@ -1,0 +1,147 @@
+package dev.hindsight.replica;
+
+import java.util.function.BooleanSupplier;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
+import dev.hindsight.wire.LocalNetworks;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import java.util.Set;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.core.Slice;
+import java.util.stream.Stream;
+import dev.hindsight.core.Term;
+import dev.hindsight.commit.Write;
+import dev.hindsight.commit.Writer;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/** Real replica servers, folders, sockets and a writer in one process, with a ledger in memory. */
+final class LocalCluster implements AutoCloseable {
+  static final List<String> VOTERS = List.of("a", "b", "c");
+  static final Term LEFT = Term.iri("urn:store:left");
+  static final Term RIGHT = Term.iri("urn:store:right");
+  static final Term PREDICATE = Term.iri("http://example.org/p");
+
+  final LocalNetworks networks = new LocalNetworks();
+  final MemoryLedger ledger;
+  final Writer writer;
+  private final Path folder;
+  private final Map<String, ReplicaServer> servers = new HashMap<>();
+
+  /** Store left has shards 0 and 1, store right has shard 2, and every node holds them all. */
+  LocalCluster(Path folder) {
+    this.folder = folder;
+    ledger =
+        new MemoryLedger(
+            Layout.EMPTY
+                .with(new LayoutChange.AddStore("left", List.of(VOTERS, VOTERS)))
+                .with(new LayoutChange.AddStore("right", List.of(VOTERS))));
+    writer = new Writer(networks.start("gateway"), ledger, folder.resolve("gateway"));
+    VOTERS.forEach(this::start);
+    VOTERS.forEach(node -> await(() -> server(node).ready()));
+  }
+
+  static List<Quad> quads(Term graph, int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Quad(Term.iri("http://example.org/s" + i / 3), PREDICATE, Term.integer(i), graph))
+        .toList();
+  }
+
+  static Write insert(List<Quad> quads) {
+    return Write.of(List.of(), List.of(), quads);
+  }
+
+  long write(Write write) {
+    return Fiber.await(writer.write(write));
+  }
+
+  Path folderOf(String node) {
+    return folder.resolve(node);
+  }
+
+  ReplicaServer server(String node) {
+    return servers.get(node);
+  }
+
+  void start(String node) {
+    servers.put(node, ReplicaServer.start(folderOf(node), networks.start(node), ledger));
+  }
+
+  void stop(String node) {
+    networks.stop(node);
+    servers.remove(node).close();
+  }
+
+  /** Everything that a node holds at the newest version, once it answers. */
+  Set<Quad> content(String node) {
+    Catalog catalog = ledger.latest();
+    Set<Quad> quads = new HashSet<>();
+    for (Shard shard : catalog.layout().shardsOn(node)) {
+      if (!shard.retired()) {
+        await(() -> read(node, catalog, shard, quads));
+      }
+    }
+    return quads;
+  }
+
+  private boolean read(String node, Catalog catalog, Shard shard, Set<Quad> into) {
+    try (ShardView view = Fiber.await(server(node).open(shard.id(), catalog.version(), catalog.lastCommit(shard.id())))) {
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
+      int[][] row = new int[4][1];
+      Slice slice = new Slice();
+      IntFunction<Term> term = column -> { view.read(row[column][0], slice); return slice.toTerm(); };
+      while (cursor.next(row[0], row[1], row[2], row[3], 0, 1) == 1) {
+        assertTrue(shard.owns(term.apply(0).hash()));
+        into.add(new Quad(term.apply(0), term.apply(1), term.apply(2), term.apply(3)));
+      }
+      return true;
+    } catch (HindsightException refusal) {
+      assertEquals(ErrorCode.NOT_READY, refusal.code(), refusal.getMessage());
+      return false;
+    }
+  }
+
+  /** Amends the layout, once the ledger finds that safe. */
+  void amend(LayoutChange change) {
+    await(() -> ledger.amend(change).handle((_, failure) -> failure == null).join());
+  }
+
+  /** Waits for something that must come about. The limit only keeps a failure from hanging. */
+  static void await(BooleanSupplier condition) {
+    long limit = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertTrue(System.nanoTime() < limit, "it never came about");
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  List<Path> filesOf(String node) throws IOException {
+    try (Stream<Path> paths = Files.walk(folderOf(node))) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    networks.close();
+    servers.values().forEach(ReplicaServer::close);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.hindsight.replica;
+
+import java.util.ArrayList;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.CommitListener;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.ledger.LedgerClient;
+import java.util.List;
+import java.util.Map;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.ledger.ShardCommits.Link;
+
+/** The ledger's real state machine, without Raft. It answers at once, and remembers every commit. */
+final class MemoryLedger implements LedgerClient {
+  private final LedgerState state;
+  private final Map<Integer, List<Link>> chains = new HashMap<>();
+  private CompletableFuture<Layout> nextLayout = new CompletableFuture<>();
+
+  MemoryLedger(Layout layout) {
+    state = new LedgerState(layout);
+  }
+
+  /** A shard's commits, truncated ones too. */
+  synchronized List<Link> chain(int shard) {
+    return List.copyOf(chains.getOrDefault(shard, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Catalog> snapshot() {
+    return CompletableFuture.completedFuture(latest());
+  }
+
+  @Override
+  public synchronized Catalog latest() {
+    return state.catalog();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> submit(Command command) {
+    Outcome outcome = state.execute(command);
+    if (command instanceof Command.Commit commit && outcome instanceof Outcome.Committed done) {
+      for (int i = 0; i < done.previous().size(); i++) {
+        chains
+            .computeIfAbsent(commit.record().shards()[i], _ -> new ArrayList<>())
+            .add(new Link(done.version(), done.previous().get(i), commit.record().id()));
+      }
+    }
+    if (command instanceof Command.Amend) {
+      nextLayout.complete(latest().layout());
+      nextLayout = new CompletableFuture<>();
+    }
+    return CompletableFuture.completedFuture(outcome);
+  }
+
+  @Override
+  public synchronized CompletableFuture<ShardCommits> commits(int shard, long after, long epoch, long waitMillis) {
+    return CompletableFuture.completedFuture(state.commits(shard, after));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
+    Layout layout = latest().layout();
+    return layout.epoch() > knownEpoch
+        ? CompletableFuture.completedFuture(layout)
+        : nextLayout.copy().completeOnTimeout(layout, waitMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void listen(CommitListener listener) {
+    throw new UnsupportedOperationException("writers and replicas do not listen");
+  }
+
+  @Override
+  public void close() {}
+}

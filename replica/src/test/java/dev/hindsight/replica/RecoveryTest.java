@@ -1,0 +1,202 @@
+package dev.hindsight.replica;
+
+import java.util.Arrays;
+import dev.hindsight.core.ErrorCode;
+import java.nio.file.Files;
+import dev.hindsight.core.Folders;
+import java.util.HashSet;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import dev.hindsight.core.Term;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static dev.hindsight.replica.LocalCluster.LEFT;
+import static dev.hindsight.replica.LocalCluster.RIGHT;
+import static dev.hindsight.replica.LocalCluster.VOTERS;
+import static dev.hindsight.replica.LocalCluster.await;
+import static dev.hindsight.replica.LocalCluster.insert;
+import static dev.hindsight.replica.LocalCluster.quads;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+class RecoveryTest {
+  @TempDir Path folder;
+  private LocalCluster cluster;
+  private final Set<Quad> written = new HashSet<>();
+
+  @BeforeEach
+  void start() {
+    cluster = new LocalCluster(folder);
+    write(LEFT, 10_500);
+    write(LEFT, 10);
+    write(RIGHT, 10);
+    VOTERS.forEach(this::assertWhole);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private void write(Term graph, int count) {
+    List<Quad> quads = quads(graph, written.size(), written.size() + count);
+    cluster.write(insert(quads));
+    written.addAll(quads);
+  }
+
+  private void assertWhole(String node) {
+    assertEquals(written, cluster.content(node), node);
+  }
+
+  private static void flipABit(Path file) throws IOException {
+    try (java.io.RandomAccessFile open = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+      long at = Math.min(60, open.length() / 2);
+      open.seek(at);
+      int old = open.read();
+      open.seek(at);
+      open.write(old ^ 4);
+    }
+  }
+
+  @Test
+  void aReplicaRestartsFromItsOwnFolderAlone() {
+    VOTERS.forEach(cluster::stop);
+    cluster.start("a");
+
+    assertWhole("a");
+  }
+
+  @Test
+  void aReplicaFetchesTheWritesAndLoadsThatItMissed() {
+    cluster.stop("c");
+    write(LEFT, 10);
+    write(RIGHT, 10_500);
+    write(RIGHT, 10);
+    cluster.stop("a");
+    cluster.start("c");
+
+    assertWhole("c");
+    write(LEFT, 10_500);
+    assertWhole("c");
+  }
+
+  @Test
+  void aWipedReplicaCopiesAPeerThatHasForgottenItsHistory() throws IOException {
+    cluster.stop("c");
+    Folders.delete(cluster.folderOf("c"));
+    Term large = Term.string("x".repeat(1 << 20));
+    for (int i = 0; i < 10; i++) {
+      Quad quad = new Quad(Term.iri("urn:large:" + i), LocalCluster.PREDICATE, large, RIGHT);
+      cluster.write(insert(List.of(quad)));
+      written.add(quad);
+    }
+    cluster.stop("b");
+    await(() -> !Files.exists(cluster.folderOf("a").resolve("shard-2/log/000000000001.log")));
+    cluster.start("c");
+
+    assertWhole("c");
+    assertTrue(Files.exists(cluster.folderOf("c").resolve("shard-2/data-1")));
+  }
+
+  @Test
+  void eachKindOfFileIsRepairedAfterAFlippedBitOrACut() throws IOException {
+    for (String kind : List.of("/log/", "/data-", "/loads/")) {
+      for (boolean cut : List.of(false, true)) {
+        cluster.stop("b");
+        for (Path file : cluster.filesOf("b")) {
+          if (file.toString().contains(kind) && cut) {
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 45));
+          } else if (file.toString().contains(kind)) {
+            flipABit(file);
+          }
+        }
+        write(LEFT, 5);
+        cluster.start("b");
+
+        assertWhole("b");
+      }
+    }
+  }
+
+  @Test
+  void theScrubRepairsDamageWhileRunning() throws IOException {
+    await(() -> cluster.server("b").status().getFirst().diskBytes() > 0);
+    Path damaged = cluster.folderOf("b").resolve("shard-0/data-0");
+    for (Path file : Folders.list(damaged)) {
+      flipABit(file);
+    }
+
+    await(() -> !Files.exists(damaged));
+
+    assertWhole("b");
+  }
+
+  @Test
+  void aReplicaThatCannotWriteItsLogAcknowledgesNothingAndStillAnswers() throws IOException {
+    cluster.stop("b");
+    cluster.start("b");
+    assertWhole("b");
+    for (int number = 2; number < 2_000; number++) {
+      Files.createDirectory(cluster.folderOf("b").resolve("shard-2/log/%012d.log".formatted(number)));
+    }
+    write(RIGHT, 5);
+    cluster.stop("c");
+
+    HindsightException failure = assertThrows(HindsightException.class, () -> write(RIGHT, 5));
+
+    assertEquals(ErrorCode.WRITE_NOT_APPLIED, failure.code());
+    assertWhole("b");
+    for (Path obstacle : Folders.list(cluster.folderOf("b").resolve("shard-2/log"))) {
+      if (Files.isDirectory(obstacle)) {
+        Files.delete(obstacle);
+      }
+    }
+    write(RIGHT, 5);
+    cluster.stop("a");
+    cluster.stop("b");
+    cluster.start("b");
+    assertWhole("b");
+  }
+
+  @Test
+  void aNewNodeTakesOverFromADroppedOne() {
+    cluster.start("d");
+    for (int shard = 0; shard < 3; shard++) {
+      cluster.amend(new LayoutChange.AddFollower(shard, "d"));
+    }
+    write(LEFT, 10);
+    assertWhole("d");
+    for (int shard = 0; shard < 3; shard++) {
+      cluster.amend(new LayoutChange.AddVoter(shard, "d"));
+      cluster.amend(new LayoutChange.DropNode(shard, "a"));
+    }
+    cluster.stop("b");
+    write(LEFT, 10);
+
+    assertWhole("d");
+    await(() -> cluster.folderOf("a").toFile().list().length == 0);
+  }
+
+  @Test
+  void aShardSplitsWhileOneReplicaIsAway() throws IOException {
+    cluster.stop("c");
+    write(LEFT, 10);
+    cluster.amend(new LayoutChange.SplitShard(0));
+    write(LEFT, 30);
+    assertWhole("a");
+
+    Folders.delete(cluster.folderOf("c"));
+    cluster.start("c");
+    write(LEFT, 10_500);
+
+    VOTERS.forEach(this::assertWhole);
+  }
+}

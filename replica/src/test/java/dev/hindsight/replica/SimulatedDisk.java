@@ -1,0 +1,152 @@
+package dev.hindsight.replica;
+
+import java.util.ArrayList;
+import dev.hindsight.commit.protocol.Batch;
+import java.util.concurrent.CompletableFuture;
+import dev.hindsight.core.ErrorCode;
+import java.util.function.Function;
+import java.util.HashMap;
+import dev.hindsight.core.HindsightException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import dev.hindsight.catalog.WriteId;
+/** A disk that loses what was not synced. Its data is the list of the commits applied. */
+final class SimulatedDisk implements ShardDisk {
+  /** What outlives a process: flushed data, and the log. */
+  record Platter(List<Commit> flushed, List<LogEntry> log) {
+    static Platter blank() {
+      return new Platter(new ArrayList<>(), new ArrayList<>());
+    }
+
+    Platter copy() {
+      return new Platter(new ArrayList<>(flushed), new ArrayList<>(log));
+    }
+  }
+
+  final List<Commit> data;
+  private final Simulator simulator;
+  private final Simulator.Host host;
+  private final Platter platter;
+  private final Function<String, SimulatedDisk> peers;
+  private final Map<WriteId, Batch> staged = new HashMap<>();
+  private final List<LogEntry> unsynced = new ArrayList<>();
+  int copies;
+
+  SimulatedDisk(Simulator simulator, Simulator.Host host, Platter platter, Function<String, SimulatedDisk> peers) {
+    this.simulator = simulator;
+    this.host = host;
+    this.platter = platter;
+    this.peers = peers;
+    data = new ArrayList<>(platter.flushed());
+    for (LogEntry entry : platter.log()) {
+      note(entry, staged);
+      if (entry instanceof LogEntry.Applied(Commit commit) && commit.link().previous() == applied()) {
+        data.add(commit);
+      }
+    }
+  }
+
+  private static void note(LogEntry entry, Map<WriteId, Batch> staged) {
+    switch (entry) {
+      case LogEntry.Staged(WriteId id, Batch batch) -> staged.put(id, batch);
+      case LogEntry.Dropped(WriteId id) -> staged.remove(id);
+      case LogEntry.Applied(Commit commit) -> staged.remove(commit.link().id());
+    }
+  }
+
+  /** Flushes the data and forgets the history, so that a peer that is behind needs a copy. */
+  void compact() {
+    write();
+    flush();
+    Map<WriteId, Batch> open = new LinkedHashMap<>();
+    platter.log().forEach(entry -> note(entry, open));
+    platter.log().clear();
+    open.forEach((id, batch) -> platter.log().add(new LogEntry.Staged(id, batch)));
+  }
+
+  private void flush() {
+    platter.flushed().clear();
+    platter.flushed().addAll(data);
+  }
+
+  private void write() {
+    platter.log().addAll(unsynced);
+    unsynced.clear();
+  }
+
+  @Override
+  public long applied() {
+    return data.isEmpty() ? 0 : data.getLast().link().version();
+  }
+
+  @Override
+  public Map<WriteId, Batch> takeStaged() {
+    return staged;
+  }
+
+  @Override
+  public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
+    unsynced.add(new LogEntry.Staged(id, batch));
+    return sync();
+  }
+
+  @Override
+  public void drop(WriteId id) {
+    unsynced.add(new LogEntry.Dropped(id));
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(Commit commit, List<String> nodes) {
+    Runnable apply =
+        () -> {
+          data.add(commit);
+          unsynced.add(new LogEntry.Applied(commit));
+        };
+    return CompletableFuture.runAsync(apply, simulator.random.nextInt(8) == 0 ? this::later : Runnable::run);
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return CompletableFuture.runAsync(this::write, this::later);
+  }
+
+  private void later(Runnable task) {
+    host.after(simulator.delay(), task);
+  }
+
+  @Override
+  public CompletableFuture<List<Commit>> history(long afterVersion) {
+    List<Commit> commits = new ArrayList<>();
+    long version = afterVersion;
+    for (LogEntry entry : Stream.concat(platter.log().stream(), unsynced.stream()).toList()) {
+      if (entry instanceof LogEntry.Applied(Commit commit) && commit.link().previous() == version && commits.size() < 16) {
+        commits.add(commit);
+        version = commit.link().version();
+      }
+    }
+    return CompletableFuture.completedFuture(commits);
+  }
+
+  @Override
+  public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
+    return simulator
+        .call(host, node, "copy", 1_000, ErrorCode.NODE_UNREACHABLE,
+            () -> CompletableFuture.supplyAsync(() -> peers.apply(node).lend(leastVersion), Runnable::run))
+        .thenAccept(
+            commits -> {
+              copies++;
+              data.clear();
+              data.addAll(commits);
+              flush();
+            });
+  }
+
+  private List<Commit> lend(long leastVersion) {
+    if (applied() < leastVersion) {
+      throw new HindsightException(ErrorCode.NOT_READY, "behind");
+    }
+    return List.copyOf(data);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.commit.BulkLoad;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.core.ErrorCode;
+import java.nio.file.Files;
+import java.util.HashSet;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.hindsight.core.Quad;
+import dev.hindsight.catalog.ReadSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import dev.hindsight.core.Term;
+import org.junit.jupiter.api.Test;
+import dev.hindsight.commit.Write;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static dev.hindsight.replica.LocalCluster.LEFT;
+import static dev.hindsight.replica.LocalCluster.PREDICATE;
+import static dev.hindsight.replica.LocalCluster.RIGHT;
+import static dev.hindsight.replica.LocalCluster.VOTERS;
+import static dev.hindsight.replica.LocalCluster.insert;
+import static dev.hindsight.replica.LocalCluster.quads;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+class WritesTest {
+  private static final Term OTHER = Term.iri("http://example.org/graph");
+
+  @TempDir Path folder;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void start() {
+    cluster = new LocalCluster(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private void assertContent(List<Quad> expected) {
+    VOTERS.forEach(node -> assertEquals(new HashSet<>(expected), cluster.content(node), node));
+  }
+
+  private ErrorCode failureOf(Write write) {
+    return assertThrows(HindsightException.class, () -> cluster.write(write)).code();
+  }
+
+  private static List<Quad> both(List<Quad> first, List<Quad> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  @Test
+  void oneWriteClearsThenDeletesThenInsertsAcrossStores() {
+    cluster.write(insert(both(quads(LEFT, 0, 20), quads(RIGHT, 0, 20))));
+
+    cluster.write(Write.of(List.of(LEFT), quads(RIGHT, 0, 15), both(quads(LEFT, 5, 8), quads(RIGHT, 10, 15))));
+
+    assertContent(both(quads(LEFT, 5, 8), quads(RIGHT, 10, 20)));
+  }
+
+  @Test
+  void aGraphKeepsItsFirstHome() {
+    cluster.write(Write.of(List.of(OTHER), quads(OTHER, 0, 1), List.of()));
+    cluster.write(insert(quads(OTHER, 0, 5)).withNewGraphStore("right"));
+    cluster.write(insert(quads(OTHER, 5, 9)));
+
+    assertEquals(1, cluster.ledger.latest().home(OTHER));
+    assertEquals(0, cluster.ledger.latest().lastCommit(0));
+    assertEquals(ErrorCode.CONFLICT, failureOf(Write.EMPTY.withHomes(Map.of(OTHER, "left"))));
+    assertEquals(ErrorCode.UNKNOWN_STORE, failureOf(insert(quads(Term.iri("urn:store:lfet"), 0, 1))));
+    assertContent(quads(OTHER, 0, 9));
+  }
+
+  @Test
+  void aRepeatedKeyAppliesOnce() {
+    Write write = insert(quads(LEFT, 0, 3)).withIdempotencyKey("key");
+    long version = cluster.write(write);
+    cluster.write(Write.of(List.of(LEFT), List.of(), List.of()));
+
+    assertEquals(version, cluster.write(write));
+    assertContent(List.of());
+  }
+
+  @Test
+  void aWriteWhoseReadsChangedConflicts() {
+    ReadSet reads = new ReadSet(0, List.of(ReadSet.Entry.of(null, PREDICATE, Term.integer(1))));
+    cluster.write(insert(quads(RIGHT, 0, 1)));
+    cluster.write(insert(quads(RIGHT, 1, 2)).withReads(reads));
+
+    assertEquals(ErrorCode.CONFLICT, failureOf(insert(quads(LEFT, 0, 9)).withReads(reads)));
+    assertContent(quads(RIGHT, 0, 2));
+  }
+
+  @Test
+  void aLoadFromSeveralThreadsReplacesAGraphAtOnce() {
+    cluster.write(insert(quads(LEFT, 90_000, 90_010)));
+    BulkLoad load = cluster.writer.beginLoad(Write.of(List.of(LEFT), List.of(), List.of())).join();
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(
+            part -> {
+              try (BulkLoad.Feed feed = load.inserter()) {
+                quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(feed::add);
+              }
+            });
+    assertContent(quads(LEFT, 90_000, 90_010));
+
+    load.commit().join();
+
+    assertContent(quads(LEFT, 0, 36_000));
+    assertTrue(cluster.ledger.latest().counts(0, PREDICATE).triples() >= 36_000);
+  }
+
+  @Test
+  void largeWritesAndHugeLiteralsTravelAsSegments() throws IOException {
+    Quad huge = new Quad(OTHER, PREDICATE, Term.string("x".repeat(3 << 20)), RIGHT);
+    cluster.write(insert(quads(LEFT, 0, 30_000)));
+    cluster.write(Write.of(List.of(), quads(LEFT, 0, 25_000), quads(LEFT, 0, 10)));
+    cluster.write(insert(List.of(huge)));
+
+    assertContent(both(both(quads(LEFT, 0, 10), quads(LEFT, 25_000, 30_000)), List.of(huge)));
+    for (Path file : cluster.filesOf("a")) {
+      assertTrue(!file.toString().endsWith(".log") || Files.size(file) < 100_000, file::toString);
+    }
+  }
+
+  @Test
+  void anAbortedLoadLeavesNothing() {
+    BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
+    try (BulkLoad.Feed feed = load.inserter()) {
+      quads(LEFT, 0, 20_000).forEach(feed::add);
+    }
+
+    load.abort();
+
+    assertEquals(ErrorCode.CANCELLED, HindsightException.of(load.commit().exceptionNow()).code());
+    LocalCluster.await(() -> cluster.folderOf("gateway").toFile().list().length == 0);
+    assertContent(List.of());
+  }
+
+  @Test
+  void aLoadOutlastsTheFloor() {
+    BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
+    try (BulkLoad.Feed feed = load.inserter()) {
+      quads(LEFT, 0, 100).forEach(feed::add);
+    }
+    cluster.write(insert(quads(RIGHT, 0, 1)));
+    IntStream.range(0, 50).forEach(_ -> cluster.ledger.submit(new Command.Tick()));
+
+    load.commit().join();
+
+    assertContent(both(quads(LEFT, 0, 100), quads(RIGHT, 0, 1)));
+  }
+}
