@@ -167,7 +167,12 @@ public final class Committer {
 
     private Command.Commit command(SplitWrite split, WriteId id, List<Holder> holders) {
       return new Command.Commit(
-          split.record(id), split.layout().epoch(), holders, write.reads(), write.idempotencyKey());
+          split.record(id),
+          split.layout().epoch(),
+          holders,
+          write.reads(),
+          write.idempotencyKey(),
+          List.copyOf(split.homeless()));
     }
 
     private void submit(Staging staging, Command.Commit command) {
@@ -236,12 +241,30 @@ public final class Committer {
       if (cause.code() == ErrorCode.OVERLOADED
           || (timers.nowMillis() >= deadlineMillis
               && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
-        giveUp(cause);
+        recallOrGiveUp(cause);
       } else if (rounds++ == 0) {
         refresh();
       } else {
         timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
       }
+    }
+
+    /** A repeat of a write that has committed needs no store. */
+    private void recallOrGiveUp(HindsightException cause) {
+      if (write.idempotencyKey().isEmpty() || cause.code() == ErrorCode.OVERLOADED) {
+        giveUp(cause);
+        return;
+      }
+      ledger
+          .submit(new Command.Recall(write.idempotencyKey()))
+          .whenComplete(
+              (outcome, _) -> {
+                if (outcome instanceof Outcome.Duplicate(long version)) {
+                  result.complete(version);
+                } else {
+                  giveUp(cause);
+                }
+              });
     }
 
     private void giveUp(Throwable cause) {

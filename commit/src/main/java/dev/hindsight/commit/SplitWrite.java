@@ -55,14 +55,19 @@ final class SplitWrite {
     layout = catalog.layout();
     Homes homes = new Homes(catalog, write);
     homes.assigned().forEach(record::graph);
-    for (Term graph : write.clearedGraphs()) {
+    Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
+    long clearedStores = 0;
+    for (Term graph : cleared) {
       int store = homes.existing(graph);
       if (store == Homes.NONE) {
         homeless.add(graph);
       } else {
-        record.deleteAny(store);
+        clearedStores |= 1L << store;
         layout.shardsOf(store).forEach(shard -> draft(shard).cleared.add(graph));
       }
+    }
+    for (; clearedStores != 0; clearedStores &= clearedStores - 1) {
+      noteClearing(Long.numberOfTrailingZeros(clearedStores), cleared);
     }
     for (Quad quad : write.deletes()) {
       int store = homes.existing(quad.graph());
@@ -78,6 +83,21 @@ final class SplitWrite {
       Shard shard = layout.shardFor(homes.forInsert(quad.graph()), quad.subject().hash());
       record.insert(shard, quad);
       draft(shard).inserts.add(quad);
+    }
+  }
+
+  /** Counts are kept by store, not by graph, so they can be reset only when a whole store goes. */
+  private void noteClearing(int store, Set<Term> cleared) {
+    record.deleteAny(store);
+    if (cleared.contains(layout.store(store).graph())
+        && catalog.graphs().entrySet().stream()
+            .allMatch(home -> home.getValue() != store || cleared.contains(home.getKey()))) {
+      for (Term predicate : catalog.summary().predicates()) {
+        long triples = catalog.counts(store, predicate).triples();
+        if (triples > 0) {
+          record.deleteMany(store, predicate, triples);
+        }
+      }
     }
   }
 

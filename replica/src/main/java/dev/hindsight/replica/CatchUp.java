@@ -262,28 +262,16 @@ final class CatchUp {
 
   /** Starts a shard that was split off: from its parent, here if possible, or from a peer. */
   private void inherit(Shard shard) {
-    Shard parent = layout.shard(shard.parent());
     int turn = birthTurn++;
     if (turn % 2 == 1 && !peers.isEmpty()) {
       copy(nextPeer(), shardId, shard.bornVersion());
-      return;
+    } else {
+      List<String> nodes = layout.shard(shard.parent()).nodes();
+      int here = nodes.indexOf(world.network().self());
+      copy(
+          nodes.get(Math.floorMod(here + turn / 2, nodes.size())),
+          shard.parent(),
+          shard.bornVersion());
     }
-    List<String> nodes = parent.nodes();
-    String node =
-        nodes.get(Math.floorMod(nodes.indexOf(world.network().self()) + turn / 2, nodes.size()));
-    await(
-        world
-            .ledger()
-            .commits(parent.id(), Long.MAX_VALUE, Long.MAX_VALUE, 0)
-            .thenCompose(
-                state -> {
-                  if (state.layoutEpoch() < parent.epoch()) {
-                    throw new HindsightException(
-                        ErrorCode.NOT_READY, "that ledger member has not heard of the split");
-                  }
-                  return disk.copy(node, parent.id(), state.lastCommit());
-                }),
-        () -> backlog.jump(disk.applied()),
-        _ -> {});
   }
 }

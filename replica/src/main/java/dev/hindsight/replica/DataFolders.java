@@ -86,8 +86,6 @@ final class DataFolders implements AutoCloseable {
       try (ShardStore copy = ShardStore.install(incoming, offer.manifest())) {
         if (source != shard.id()) {
           copy.keepSubjects(shard.fromKey(), shard.toKey());
-          copy.apply(shard.bornVersion(), dev.hindsight.storage.Change.NONE);
-          copy.flush();
         }
       }
       adopt(incoming);

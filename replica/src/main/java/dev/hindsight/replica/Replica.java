@@ -54,7 +54,7 @@ final class Replica {
   private long servesFrom;
   private long reported = -1;
   private boolean reporting;
-private boolean syncing;
+  private boolean syncing;
   private volatile State state = State.JOINING;
 
   /** The last commit applied while serving, and otherwise -1. */
@@ -117,10 +117,11 @@ private boolean syncing;
 
   private void publish() {
     if (state == State.CATCHING_UP && backlog.applied() >= servesFrom && !syncing) {
- // Once this replica serves, another may fail: what it fetched must outlive a power cut by then.
- syncing = true;
- serial.when(disk.sync(), _ -> serve(), _ -> syncing = false);
-}
+      // Once this replica serves, another may fail: what it fetched must outlive a power cut by
+      // then.
+      syncing = true;
+      serial.when(disk.sync(), _ -> serve(), _ -> syncing = false);
+    }
     if (state == State.SERVING) {
       readable = backlog.applied();
       while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
@@ -130,16 +131,24 @@ private boolean syncing;
   }
 
   private void serve() {
- if (state == State.CATCHING_UP) {
-  state = State.SERVING;
-  publish();
-  report();
- }
-}
+    if (state == State.CATCHING_UP) {
+      state = State.SERVING;
+      publish();
+      report();
+    }
+  }
 
-/** Whether a query that needs this commit can be answered now. It takes no lock. */
+  /** Whether a query that needs this commit can be answered now. It takes no lock. */
   boolean hasApplied(long commit) {
     return readable >= commit;
+  }
+
+  /** Gives the last commit applied, or fails as {@code NOT_READY} if it is not serving. */
+  CompletableFuture<Long> probe() {
+    long commit = readable;
+    return commit < 0
+        ? CompletableFuture.failedFuture(notReady())
+        : CompletableFuture.completedFuture(commit);
   }
 
   /** Completes once a commit is applied. It fails as {@code NOT_READY} if that takes long. */
@@ -240,7 +249,9 @@ private boolean syncing;
         () -> {
           long now = world.timers().nowMillis();
           failReaders(reader -> reader.deadlineMillis() <= now);
-          if (state != State.JOINING) { publish(); report();
+          if (state != State.JOINING) {
+            publish();
+            report();
             catchUp.poll();
           }
         });

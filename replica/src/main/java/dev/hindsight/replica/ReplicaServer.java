@@ -106,9 +106,10 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
   static CompletableFuture<byte[]> handle(Replica replica, ReplicaRequest request) {
     switch (request) {
       case ReplicaRequest.Stage(WriteId id, Batch batch) -> {
-        return replica
-            .stage(id, batch)
-            .thenApply(number -> new Encoder(16).number(number).toBytes());
+        return replica.stage(id, batch).thenApply(ReplicaServer::encode);
+      }
+      case ReplicaRequest.Probe _ -> {
+        return replica.probe().thenApply(ReplicaServer::encode);
       }
       case ReplicaRequest.Pull pull -> {
         return replica.pull(pull).thenApply(Pulled::encode);
@@ -118,6 +119,10 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       default -> throw new IllegalArgumentException("a request for files: " + request);
     }
     return NO_REPLY;
+  }
+
+  private static byte[] encode(long number) {
+    return new Encoder(16).number(number).toBytes();
   }
 
   /** Stops every shard, and waits until its folder is closed. */

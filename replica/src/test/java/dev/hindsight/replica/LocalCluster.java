@@ -1,35 +1,36 @@
 package dev.hindsight.replica;
 
-import java.util.function.BooleanSupplier;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import dev.hindsight.wire.LocalNetworks;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import java.util.Set;
-import dev.hindsight.catalog.Shard;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.core.Slice;
-import java.util.stream.Stream;
-import dev.hindsight.core.Term;
-import dev.hindsight.commit.Write;
-import dev.hindsight.commit.Writer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.commit.Write;
+import dev.hindsight.commit.Writer;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Real replica servers, folders, sockets and a writer in one process, with a ledger in memory. */
 final class LocalCluster implements AutoCloseable {
@@ -59,7 +60,10 @@ final class LocalCluster implements AutoCloseable {
 
   static List<Quad> quads(Term graph, int from, int to) {
     return IntStream.range(from, to)
-        .mapToObj(i -> new Quad(Term.iri("http://example.org/s" + i / 3), PREDICATE, Term.integer(i), graph))
+        .mapToObj(
+            i ->
+                new Quad(
+                    Term.iri("http://example.org/s" + i / 3), PREDICATE, Term.integer(i), graph))
         .toList();
   }
 
@@ -101,12 +105,18 @@ final class LocalCluster implements AutoCloseable {
   }
 
   private boolean read(String node, Catalog catalog, Shard shard, Set<Quad> into) {
-    try (ShardView view = Fiber.await(server(node).open(shard.id(), catalog.version(), catalog.lastCommit(shard.id())))) {
+    try (ShardView view =
+        Fiber.await(
+            server(node).open(shard.id(), catalog.version(), catalog.lastCommit(shard.id())))) {
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
       int[][] row = new int[4][1];
       Slice slice = new Slice();
-      IntFunction<Term> term = column -> { view.read(row[column][0], slice); return slice.toTerm(); };
+      IntFunction<Term> term =
+          column -> {
+            view.read(row[column][0], slice);
+            return slice.toTerm();
+          };
       while (cursor.next(row[0], row[1], row[2], row[3], 0, 1) == 1) {
         assertTrue(shard.owns(term.apply(0).hash()));
         into.add(new Quad(term.apply(0), term.apply(1), term.apply(2), term.apply(3)));

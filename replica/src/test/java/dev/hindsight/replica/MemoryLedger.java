@@ -1,21 +1,24 @@
 package dev.hindsight.replica;
 
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.ledger.LedgerClient;
-import java.util.List;
-import java.util.Map;
+import dev.hindsight.ledger.LedgerState;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
-import java.util.concurrent.TimeUnit;
 import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
-/** The ledger's real state machine, without Raft. It answers at once, and remembers every commit. */
+/**
+ * The ledger's real state machine, without Raft. It answers at once, and remembers every commit.
+ */
 final class MemoryLedger implements LedgerClient {
   private final LedgerState state;
   private final Map<Integer, List<Link>> chains = new HashMap<>();
@@ -58,7 +61,8 @@ final class MemoryLedger implements LedgerClient {
   }
 
   @Override
-  public synchronized CompletableFuture<ShardCommits> commits(int shard, long after, long epoch, long waitMillis) {
+  public synchronized CompletableFuture<ShardCommits> commits(
+      int shard, long after, long epoch, long waitMillis) {
     return CompletableFuture.completedFuture(state.commits(shard, after));
   }
 

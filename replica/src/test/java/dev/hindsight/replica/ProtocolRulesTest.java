@@ -1,16 +1,17 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.ledger.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
-import java.util.List;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.replica.SimulatedCluster.Rule;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** Each order of events is harmless, and breaks a promise once its rule is taken out. */
 class ProtocolRulesTest {
@@ -48,19 +49,31 @@ class ProtocolRulesTest {
 
   @Test
   void aWipedHolderDoesNotCountTowardsACommit() {
-    needs(Rule.INCARNATION_CHECK, "never gets all commits",
-        cluster -> loseAStagedWrite(cluster, () -> { cluster.wipe("b"); cluster.start("b"); }));
+    needs(
+        Rule.INCARNATION_CHECK,
+        "never gets all commits",
+        cluster ->
+            loseAStagedWrite(
+                cluster,
+                () -> {
+                  cluster.wipe("b");
+                  cluster.start("b");
+                }));
   }
 
   @Test
   void aRepairedHolderDoesNotCountTowardsACommit() {
-    needs(Rule.REPAIR_AS_A_START, "never gets all commits",
+    needs(
+        Rule.REPAIR_AS_A_START,
+        "never gets all commits",
         cluster -> loseAStagedWrite(cluster, () -> cluster.repair("b")));
   }
 
   @Test
   void aReplicaThatMissedAHintDoesNotAnswerWithoutThatCommit() {
-    needs(Rule.LINKS_BETWEEN_COMMITS, "answered without",
+    needs(
+        Rule.LINKS_BETWEEN_COMMITS,
+        "answered without",
         cluster -> {
           cluster.simulator.lose = message -> message.body() instanceof ReplicaRequest.Notice;
           cluster.write("g0", 0);
@@ -75,12 +88,15 @@ class ProtocolRulesTest {
 
   @Test
   void aCommitThatNobodyAppliedOutlivesTheFloorAndAWipe() {
-    needs(Rule.TRUNCATION_AFTER_APPLY, "never gets all commits",
+    needs(
+        Rule.TRUNCATION_AFTER_APPLY,
+        "never gets all commits",
         cluster -> {
           cluster.simulator.lose =
               message ->
                   message.body() instanceof ReplicaRequest.Notice
-                      || (message.to().equals("c") && message.body() instanceof ReplicaRequest.Stage);
+                      || (message.to().equals("c")
+                          && message.body() instanceof ReplicaRequest.Stage);
           cluster.write("g0", 0);
           cluster.simulator.run(100);
           cluster.simulator.run(15_000);
@@ -90,13 +106,18 @@ class ProtocolRulesTest {
 
   @Test
   void recoveringReplicasHandEachOtherWhatTheyHave() {
-    needs(Rule.HANDING_OVER_WHILE_RECOVERING, "never gets all commits",
+    needs(
+        Rule.HANDING_OVER_WHILE_RECOVERING,
+        "never gets all commits",
         cluster -> {
           cutOff(cluster, "c", "f");
           CompletableFuture<Long> first = cluster.write("g0", 0);
           cluster.simulator.run(100);
           cluster.simulator.lose =
-              message -> message.to().equals("b") || message.to().equals("f") || message.body() instanceof ReplicaRequest.Pull;
+              message ->
+                  message.to().equals("b")
+                      || message.to().equals("f")
+                      || message.body() instanceof ReplicaRequest.Pull;
           CompletableFuture<Long> second = cluster.write("g0", 0);
           cluster.simulator.run(100);
           assertTrue(first.getNow(0L) > 0 && second.getNow(0L) > 0);
@@ -156,7 +177,8 @@ class ProtocolRulesTest {
     cluster.simulator.run(3_000);
 
     assertEquals(2, settled.resultNow());
-    assertEquals(ErrorCode.WRITE_OUTCOME_UNKNOWN, HindsightException.of(unknown.exceptionNow()).code());
+    assertEquals(
+        ErrorCode.WRITE_OUTCOME_UNKNOWN, HindsightException.of(unknown.exceptionNow()).code());
     assertEquals(List.of(), cluster.violations());
   }
 

@@ -1,15 +1,16 @@
 package dev.hindsight.replica;
 
-import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.replica.SimulatedCluster.Rule;
+import dev.hindsight.replica.SimulatedDisk.Platter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import dev.hindsight.replica.SimulatedCluster.Rule;
-import dev.hindsight.replica.SimulatedDisk.Platter;
 
 /** Random writes, reads and faults within the fault model. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
@@ -34,7 +35,8 @@ class RandomFaultsTest {
     }
     assertTrue(
         acknowledged > 20L * seeds && reads > 20L * seeds && copies > seeds / 4,
-        "too little happened: %d commits, %d reads, %d copies".formatted(acknowledged, reads, copies));
+        "too little happened: %d commits, %d reads, %d copies"
+            .formatted(acknowledged, reads, copies));
   }
 
   private static final class Storm {
@@ -103,7 +105,8 @@ class RandomFaultsTest {
     }
 
     private void loseData(String node) {
-      if (!node.equals("f") && !failed.computeIfAbsent(SimulatedCluster.shardOf(node), _ -> node).equals(node)) {
+      if (!node.equals("f")
+          && !failed.computeIfAbsent(SimulatedCluster.shardOf(node), _ -> node).equals(node)) {
         return;
       }
       cluster.kill(node);

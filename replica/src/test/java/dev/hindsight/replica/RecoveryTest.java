@@ -1,31 +1,33 @@
 package dev.hindsight.replica;
 
-import java.util.Arrays;
-import dev.hindsight.core.ErrorCode;
-import java.nio.file.Files;
-import dev.hindsight.core.Folders;
-import java.util.HashSet;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import dev.hindsight.catalog.LayoutChange;
-import java.util.List;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.VOTERS;
 import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RecoveryTest {
   @TempDir Path folder;
@@ -57,7 +59,7 @@ class RecoveryTest {
   }
 
   private static void flipABit(Path file) throws IOException {
-    try (java.io.RandomAccessFile open = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
       long at = Math.min(60, open.length() / 2);
       open.seek(at);
       int old = open.read();
@@ -145,7 +147,8 @@ class RecoveryTest {
     cluster.start("b");
     assertWhole("b");
     for (int number = 2; number < 2_000; number++) {
-      Files.createDirectory(cluster.folderOf("b").resolve("shard-2/log/%012d.log".formatted(number)));
+      Files.createDirectory(
+          cluster.folderOf("b").resolve("shard-2/log/%012d.log".formatted(number)));
     }
     write(RIGHT, 5);
     cluster.stop("c");

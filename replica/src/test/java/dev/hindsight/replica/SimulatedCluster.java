@@ -1,40 +1,41 @@
 package dev.hindsight.replica;
 
-import java.util.ArrayList;
-import dev.hindsight.commit.protocol.Batch;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.CommitListener;
-import dev.hindsight.commit.Committer;
-import java.util.concurrent.CompletableFuture;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.ErrorCode;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import dev.hindsight.core.HindsightException;
-import java.util.stream.IntStream;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.LedgerClient;
-import java.util.List;
-import java.util.Map;
-import dev.hindsight.wire.Network;
-import dev.hindsight.ledger.Outcome;
-import dev.hindsight.core.Quad;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.wire.Service;
-import dev.hindsight.ledger.ShardCommits;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import dev.hindsight.core.Term;
-import java.util.TreeMap;
-import dev.hindsight.commit.Write;
 import dev.hindsight.catalog.WriteId;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import dev.hindsight.commit.Committer;
+import dev.hindsight.commit.Write;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.replica.Simulator.Host;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The real {@link Committer}, {@link Replica} and ledger state machine over simulated disks and
@@ -96,7 +97,12 @@ final class SimulatedCluster {
   }
 
   private static void every(Host host, Runnable task) {
-    host.after(1_000, () -> { task.run(); every(host, task); });
+    host.after(
+        1_000,
+        () -> {
+          task.run();
+          every(host, task);
+        });
   }
 
   static int shardOf(String node) {
@@ -105,7 +111,8 @@ final class SimulatedCluster {
 
   void startGateway(String name) {
     Host host = simulator.boot(name);
-    gateways.put(name, new Committer(new Wire(host), new Remote(host), host, simulator.random.nextLong()));
+    gateways.put(
+        name, new Committer(new Wire(host), new Remote(host), host, simulator.random.nextLong()));
   }
 
   void start(String name) {
@@ -129,13 +136,21 @@ final class SimulatedCluster {
     copies += node.disk == null ? 0 : node.disk.copies;
     node.disk = new SimulatedDisk(simulator, host, node.platter, peer -> nodes.get(peer).disk);
     node.replica =
-        new Replica(new Surroundings(new Wire(host), new Remote(host), host), ledger.latest().layout(), shardOf(name), node.disk, node.nonce);
-    node.replica.ended().thenAccept(cause -> {
-      if (cause.code() != ErrorCode.NOT_READY) {
-        wrongAnswers.add(name + " stopped: " + cause.getMessage());
-      }
-      host.after(50, () -> start(name));
-    });
+        new Replica(
+            new Surroundings(new Wire(host), new Remote(host), host),
+            ledger.latest().layout(),
+            shardOf(name),
+            node.disk,
+            node.nonce);
+    node.replica
+        .ended()
+        .thenAccept(
+            cause -> {
+              if (cause.code() != ErrorCode.NOT_READY) {
+                wrongAnswers.add(name + " stopped: " + cause.getMessage());
+              }
+              host.after(50, () -> start(name));
+            });
     node.replica.start();
     every(host, node.replica::tick);
   }
@@ -156,8 +171,11 @@ final class SimulatedCluster {
   CompletableFuture<Long> write(String gateway, int... shards) {
     Term subject = Term.iri("urn:write:" + attempts.size());
     List<Quad> quads =
-        IntStream.of(shards).mapToObj(shard -> new Quad(subject, subject, subject, Term.iri("urn:store:s" + shard))).toList();
-    CompletableFuture<Long> result = gateways.get(gateway).commit(Write.of(List.of(), List.of(), quads));
+        IntStream.of(shards)
+            .mapToObj(shard -> new Quad(subject, subject, subject, Term.iri("urn:store:s" + shard)))
+            .toList();
+    CompletableFuture<Long> result =
+        gateways.get(gateway).commit(Write.of(List.of(), List.of(), quads));
     attempts.add(new Attempt(subject, shards, result));
     return result;
   }
@@ -173,7 +191,10 @@ final class SimulatedCluster {
           .thenRun(
               () -> {
                 answeredReads++;
-                if (!idsOf(disk).limit(chain.size()).toList().equals(chain.stream().map(Link::id).toList())) {
+                if (!idsOf(disk)
+                    .limit(chain.size())
+                    .toList()
+                    .equals(chain.stream().map(Link::id).toList())) {
                   wrongAnswers.add(name + " answered without all of " + chain);
                 }
               });
@@ -195,7 +216,10 @@ final class SimulatedCluster {
         continue;
       }
       SimulatedDisk disk = nodes.get(name).disk;
-      if (!isServing(name) || !idsOf(disk).toList().equals(ledger.chain(shardOf(name)).stream().map(Link::id).toList())) {
+      if (!isServing(name)
+          || !idsOf(disk)
+              .toList()
+              .equals(ledger.chain(shardOf(name)).stream().map(Link::id).toList())) {
         found.add(name + " never gets all commits");
       } else {
         checkOutcomes(name, disk, found);
@@ -207,7 +231,11 @@ final class SimulatedCluster {
   private void checkOutcomes(String name, SimulatedDisk disk, List<String> found) {
     Map<Term, Long> versions = new HashMap<>();
     for (Commit commit : disk.data) {
-      Term subject = dev.hindsight.storage.Change.decode(new Decoder(commit.batch().change())).inserts().getFirst().subject();
+      Term subject =
+          dev.hindsight.storage.Change.decode(new Decoder(commit.batch().change()))
+              .inserts()
+              .getFirst()
+              .subject();
       if (versions.put(subject, commit.link().version()) != null) {
         found.add(subject + " applied twice");
       }
@@ -215,12 +243,15 @@ final class SimulatedCluster {
     for (Attempt attempt : attempts) {
       CompletableFuture<Long> result = attempt.result();
       Long version = versions.get(attempt.subject());
-      if (!result.isDone() || IntStream.of(attempt.shards()).noneMatch(shard -> shard == shardOf(name))) {
+      if (!result.isDone()
+          || IntStream.of(attempt.shards()).noneMatch(shard -> shard == shardOf(name))) {
         continue;
       }
       boolean kept =
           result.isCompletedExceptionally()
-              ? version == null || HindsightException.of(result.exceptionNow()).code() == ErrorCode.WRITE_OUTCOME_UNKNOWN
+              ? version == null
+                  || HindsightException.of(result.exceptionNow()).code()
+                      == ErrorCode.WRITE_OUTCOME_UNKNOWN
               : result.join().equals(version);
       if (!kept) {
         found.add(attempt.subject() + " was answered " + result + " but has version " + version);
@@ -230,10 +261,13 @@ final class SimulatedCluster {
 
   private CompletableFuture<byte[]> deliver(String name, ReplicaRequest request) {
     Node node = nodes.get(name);
-    if (without == Rule.HANDING_OVER_WHILE_RECOVERING && request instanceof ReplicaRequest.Pull && !isServing(name)) {
+    if (without == Rule.HANDING_OVER_WHILE_RECOVERING
+        && request instanceof ReplicaRequest.Pull
+        && !isServing(name)) {
       return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NOT_READY, "busy"));
     }
-    if (without == Rule.LINKS_BETWEEN_COMMITS && request instanceof ReplicaRequest.Notice(Link link, Batch batch)) {
+    if (without == Rule.LINKS_BETWEEN_COMMITS
+        && request instanceof ReplicaRequest.Notice(Link link, Batch batch)) {
       Link unlinked = new Link(link.version(), node.disk.applied(), link.id());
       return ReplicaServer.handle(node.replica, new ReplicaRequest.Notice(unlinked, batch));
     }
@@ -243,8 +277,11 @@ final class SimulatedCluster {
   private CompletableFuture<Outcome> execute(Command command) {
     Command run = command;
     if (without == Rule.INCARNATION_CHECK && command instanceof Command.Commit commit) {
-      List<Holder> anyLife = commit.holders().stream().map(holder -> lives.get(holder.node())).toList();
-      run = new Command.Commit(commit.record(), commit.epoch(), anyLife, commit.reads(), commit.idempotencyKey());
+      List<Holder> anyLife =
+          commit.holders().stream().map(holder -> lives.get(holder.node())).toList();
+      run =
+          new Command.Commit(
+              commit.record(), commit.epoch(), anyLife, commit.reads(), commit.idempotencyKey());
     }
     Outcome outcome = ledger.submit(run).join();
     if (command instanceof Command.Incarnate start && outcome instanceof Outcome.Incarnation life) {
@@ -269,11 +306,18 @@ final class SimulatedCluster {
     }
 
     @Override
-    public CompletableFuture<byte[]> call(String node, Service service, byte[] message, long timeoutMillis) {
+    public CompletableFuture<byte[]> call(
+        String node, Service service, byte[] message, long timeoutMillis) {
       Decoder in = new Decoder(message);
       assertEquals(shardOf(node), in.natural());
       ReplicaRequest request = ReplicaRequest.decode(in);
-      return simulator.call(host, node, request, Math.min(timeoutMillis, 2_000), ErrorCode.NODE_UNREACHABLE, () -> deliver(node, request));
+      return simulator.call(
+          host,
+          node,
+          request,
+          Math.min(timeoutMillis, 2_000),
+          ErrorCode.NODE_UNREACHABLE,
+          () -> deliver(node, request));
     }
 
     @Override
@@ -315,8 +359,15 @@ final class SimulatedCluster {
           command instanceof Command.Commit && commitDelayMillis > 0
               ? task -> simulator.host(LEDGER).after(commitDelayMillis, task)
               : Runnable::run;
-      return simulator.call(host, LEDGER, command, 500 + commitDelayMillis, ErrorCode.WRITE_OUTCOME_UNKNOWN,
-          () -> CompletableFuture.completedFuture(command).thenComposeAsync(SimulatedCluster.this::execute, delay));
+      return simulator.call(
+          host,
+          LEDGER,
+          command,
+          500 + commitDelayMillis,
+          ErrorCode.WRITE_OUTCOME_UNKNOWN,
+          () ->
+              CompletableFuture.completedFuture(command)
+                  .thenComposeAsync(SimulatedCluster.this::execute, delay));
     }
 
     @Override

@@ -1,17 +1,18 @@
 package dev.hindsight.replica;
 
-import java.util.ArrayList;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.core.ErrorCode;
-import java.util.function.Function;
-import java.util.HashMap;
 import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import dev.hindsight.catalog.WriteId;
+
 /** A disk that loses what was not synced. Its data is the list of the commits applied. */
 final class SimulatedDisk implements ShardDisk {
   /** What outlives a process: flushed data, and the log. */
@@ -34,7 +35,11 @@ final class SimulatedDisk implements ShardDisk {
   private final List<LogEntry> unsynced = new ArrayList<>();
   int copies;
 
-  SimulatedDisk(Simulator simulator, Simulator.Host host, Platter platter, Function<String, SimulatedDisk> peers) {
+  SimulatedDisk(
+      Simulator simulator,
+      Simulator.Host host,
+      Platter platter,
+      Function<String, SimulatedDisk> peers) {
     this.simulator = simulator;
     this.host = host;
     this.platter = platter;
@@ -42,7 +47,8 @@ final class SimulatedDisk implements ShardDisk {
     data = new ArrayList<>(platter.flushed());
     for (LogEntry entry : platter.log()) {
       note(entry, staged);
-      if (entry instanceof LogEntry.Applied(Commit commit) && commit.link().previous() == applied()) {
+      if (entry instanceof LogEntry.Applied(Commit commit)
+          && commit.link().previous() == applied()) {
         data.add(commit);
       }
     }
@@ -104,7 +110,8 @@ final class SimulatedDisk implements ShardDisk {
           data.add(commit);
           unsynced.add(new LogEntry.Applied(commit));
         };
-    return CompletableFuture.runAsync(apply, simulator.random.nextInt(8) == 0 ? this::later : Runnable::run);
+    return CompletableFuture.runAsync(
+        apply, simulator.random.nextInt(8) == 0 ? this::later : Runnable::run);
   }
 
   @Override
@@ -121,7 +128,9 @@ final class SimulatedDisk implements ShardDisk {
     List<Commit> commits = new ArrayList<>();
     long version = afterVersion;
     for (LogEntry entry : Stream.concat(platter.log().stream(), unsynced.stream()).toList()) {
-      if (entry instanceof LogEntry.Applied(Commit commit) && commit.link().previous() == version && commits.size() < 16) {
+      if (entry instanceof LogEntry.Applied(Commit commit)
+          && commit.link().previous() == version
+          && commits.size() < 16) {
         commits.add(commit);
         version = commit.link().version();
       }
@@ -132,8 +141,15 @@ final class SimulatedDisk implements ShardDisk {
   @Override
   public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
     return simulator
-        .call(host, node, "copy", 1_000, ErrorCode.NODE_UNREACHABLE,
-            () -> CompletableFuture.supplyAsync(() -> peers.apply(node).lend(leastVersion), Runnable::run))
+        .call(
+            host,
+            node,
+            "copy",
+            1_000,
+            ErrorCode.NODE_UNREACHABLE,
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> peers.apply(node).lend(leastVersion), Runnable::run))
         .thenAccept(
             commits -> {
               copies++;

@@ -1,16 +1,17 @@
 package dev.hindsight.replica;
 
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
+import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
-import java.util.HashMap;
 import dev.hindsight.core.HindsightException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import dev.hindsight.commit.protocol.Timers;
+
 /** Virtual time and messages between processes, on one thread, from one seed. */
 final class Simulator {
   /** What a test may pick to lose. */
@@ -69,7 +70,7 @@ final class Simulator {
   }
 
   long delay() {
-    return 1 + random.nextInt(random.nextDouble() < slowShare ? 1_000 : 4);
+    return 1L + random.nextInt(random.nextDouble() < slowShare ? 1_000 : 4);
   }
 
   void run(long millis) {
@@ -88,7 +89,12 @@ final class Simulator {
 
   /** A request and its reply, either of which may be lost or late. */
   <T> CompletableFuture<T> call(
-      Host from, String to, Object body, long timeoutMillis, ErrorCode silence, Supplier<CompletableFuture<T>> handler) {
+      Host from,
+      String to,
+      Object body,
+      long timeoutMillis,
+      ErrorCode silence,
+      Supplier<CompletableFuture<T>> handler) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Host target = host(to);
     from.after(

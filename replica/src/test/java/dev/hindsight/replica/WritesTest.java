@@ -1,34 +1,35 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.commit.BulkLoad;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.core.ErrorCode;
-import java.nio.file.Files;
-import java.util.HashSet;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.hindsight.core.Quad;
-import dev.hindsight.catalog.ReadSet;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hindsight.core.Term;
-import org.junit.jupiter.api.Test;
-import dev.hindsight.commit.Write;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static dev.hindsight.replica.LocalCluster.LEFT;
 import static dev.hindsight.replica.LocalCluster.PREDICATE;
 import static dev.hindsight.replica.LocalCluster.RIGHT;
 import static dev.hindsight.replica.LocalCluster.VOTERS;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.commit.BulkLoad;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WritesTest {
   private static final Term OTHER = Term.iri("http://example.org/graph");
@@ -62,7 +63,9 @@ class WritesTest {
   void oneWriteClearsThenDeletesThenInsertsAcrossStores() {
     cluster.write(insert(both(quads(LEFT, 0, 20), quads(RIGHT, 0, 20))));
 
-    cluster.write(Write.of(List.of(LEFT), quads(RIGHT, 0, 15), both(quads(LEFT, 5, 8), quads(RIGHT, 10, 15))));
+    cluster.write(
+        Write.of(
+            List.of(LEFT), quads(RIGHT, 0, 15), both(quads(LEFT, 5, 8), quads(RIGHT, 10, 15))));
 
     assertContent(both(quads(LEFT, 5, 8), quads(RIGHT, 10, 20)));
   }
@@ -76,7 +79,8 @@ class WritesTest {
     assertEquals(1, cluster.ledger.latest().home(OTHER));
     assertEquals(0, cluster.ledger.latest().lastCommit(0));
     assertEquals(ErrorCode.CONFLICT, failureOf(Write.EMPTY.withHomes(Map.of(OTHER, "left"))));
-    assertEquals(ErrorCode.UNKNOWN_STORE, failureOf(insert(quads(Term.iri("urn:store:lfet"), 0, 1))));
+    assertEquals(
+        ErrorCode.UNKNOWN_STORE, failureOf(insert(quads(Term.iri("urn:store:lfet"), 0, 1))));
     assertContent(quads(OTHER, 0, 9));
   }
 
@@ -88,6 +92,9 @@ class WritesTest {
 
     assertEquals(version, cluster.write(write));
     assertContent(List.of());
+    cluster.stop("a");
+    cluster.stop("b");
+    assertEquals(version, cluster.write(write), "with the store down");
   }
 
   @Test
@@ -117,7 +124,7 @@ class WritesTest {
     load.commit().join();
 
     assertContent(quads(LEFT, 0, 36_000));
-    assertTrue(cluster.ledger.latest().counts(0, PREDICATE).triples() >= 36_000);
+    assertEquals(36_000, cluster.ledger.latest().counts(0, PREDICATE).triples());
   }
 
   @Test

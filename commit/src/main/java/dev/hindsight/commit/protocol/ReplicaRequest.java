@@ -40,6 +40,9 @@ public sealed interface ReplicaRequest {
   /** Asks for a chunk of one of a borrowed checkpoint's files. */
   record ReadCheckpoint(long loan, int file, long offset) implements ReplicaRequest {}
 
+  /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
+  record Probe() implements ReplicaRequest {}
+
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -71,6 +74,7 @@ public sealed interface ReplicaRequest {
       case Borrow(long leastVersion) -> out.number(7).number(leastVersion);
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
+      case Probe _ -> out.number(9);
     }
     return out.toBytes();
   }
@@ -87,6 +91,7 @@ public sealed interface ReplicaRequest {
       case 6 -> new ReadSegment(SegmentFile.decode(in), in.number());
       case 7 -> new Borrow(in.number());
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
+      case 9 -> new Probe();
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
