@@ -1,0 +1,53 @@
+# The statistics log
+
+## The problem
+
+Run history has to outlive a restart of the whole cluster and the death of any one planner. It must
+take 150,000 runs a second, and it may never hold up a query or a start.
+
+## No consensus
+
+The ledger uses Apache Ratis, so a Raft group per partition was the obvious choice. It was not built,
+for reasons of design rather than of measurement:
+
+| | Raft group per partition | Copies that merge (built) |
+|---|---|---|
+| Gives | One order of records | No order |
+| Appends go on with | 2 of 3 planners, after an election | 1 of 3, at once |
+| A damaged or rolled-back disk | Needs the ledger's machinery for suspect starts | Read the intact prefix; peers supply the rest |
+| An idle cluster | Heartbeats for each partition | One exchange of digests every 30 s |
+
+Nothing in the log needs an order. Samples are sums. A decision carries a number, one above the last
+that its maker knew, and the highest (number, plan id) holds. Two gateways can give out the same number;
+both plans have then won a trial, and everyone settles on the same one. A test shuffles 40 decisions 20
+ways and gets one result.
+
+So a gateway sends each batch to all three copies, and counts it as logged at the first fsync. The
+price: if that one planner loses its disk while the other two are down, the batch is gone. Samples can
+be learned again, and a decision is appended again each time its lease is renewed, so even a log that has
+been wiped on all planners holds every plan in use within half a minute.
+
+Copies are not byte-equal. Repair takes the union of decisions, and the statistics of whichever copy has
+seen over 10% more runs of a shape. Adding two copies' sums would count most runs twice.
+
+## Folding
+
+Each event loop adds its runs into one fold per plan, behind a lock that only the learning thread ever
+contends for, once a second. Trials, failures, outliers, and the first twelve runs of a plan or of a
+class that has been quiet for 10 s travel whole, four times a second and ahead of the folds. Every queue
+is bounded and counts what it drops: `produced = logged + shed + waiting`, but for the last second's folds.
+
+## Measured
+
+One client and three planners in one JVM on 6 shared cores, real sockets and fsync, 1,500 classes with six
+steps each. To find the limit, every run was sent whole; folded, this traffic is 1,500 samples a second
+for each event loop, at any rate of queries.
+
+| Offered, runs/s | Logged, runs/s | Shed in 5 s | Logged + shed = offered |
+|---|---|---|---|
+| 150,000, cold JVM | 139,000 | 52,697 | yes |
+| 150,000 | 148,000 | 9,646 | yes |
+| 300,000 | 258,000 | 195,861 | yes |
+| 1,200,000 | 321,000 | 4,363,195 | yes |
+
+The file never passed 18 MB. After 5.8 million runs it replayed in 58 ms and compacted to 0.5 MB.

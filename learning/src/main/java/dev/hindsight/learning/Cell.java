@@ -1,0 +1,105 @@
+package dev.hindsight.learning;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.learning.history.FanOut;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One class of one shape: the unit that has a plan.
+ *
+ * <p>The catalog knows which constants are hubs, but not which lie next to one. So each class has a
+ * twin, for the constants that proved far heavier than the rest when they ran.
+ */
+final class Cell {
+  private static final int MAX_HEAVY_CONSTANTS = 2_048;
+
+  final KnownShape shape;
+
+  /** The class, shifted left; the lowest bit marks the heavy twin. */
+  final long key;
+
+  /** Null until the first query has been planned. */
+  final AtomicReference<@Nullable Selection> selection = new AtomicReference<>();
+
+  /** The planning that is under way off the event loops, if any. */
+  final AtomicReference<@Nullable CompletableFuture<Selection>> planning = new AtomicReference<>();
+
+  /** A copy of the fan-outs in {@link Study#history}, for the event loops. */
+  volatile Map<Long, FanOut> fanOuts = Map.of();
+
+  /** Whether so little is known that each run should be reported whole. */
+  volatile boolean rare = true;
+
+  /** Owned by the learning thread. */
+  final Study study = new Study();
+
+  private final Set<Integer> heavyConstants = ConcurrentHashMap.newKeySet();
+
+  Cell(KnownShape shape, long key) {
+    this.shape = shape;
+    this.key = key;
+  }
+
+  long shapeClass() {
+    return key >>> 1;
+  }
+
+  boolean isHeavyTwin() {
+    return (key & 1) != 0;
+  }
+
+  static String describe(long key) {
+    return ShapeClass.describe(key >>> 1) + ((key & 1) != 0 ? ", heavy when it last ran" : "");
+  }
+
+  Selection selected() {
+    return requireNonNull(selection.get());
+  }
+
+  void update(UnaryOperator<Selection> change) {
+    selection.updateAndGet(current -> change.apply(requireNonNull(current)));
+  }
+
+  boolean knowsAsHeavy(Query query) {
+    return !heavyConstants.isEmpty()
+        && heavyConstants.contains(Arrays.hashCode(query.parameters()));
+  }
+
+  void markHeavy(Query query) {
+    if (heavyConstants.size() >= MAX_HEAVY_CONSTANTS) {
+      heavyConstants.remove(heavyConstants.iterator().next());
+    }
+    heavyConstants.add(Arrays.hashCode(query.parameters()));
+  }
+
+  void forgetHeavy() {
+    heavyConstants.clear();
+  }
+
+  Choices choose(Catalog catalog, Estimates estimates) {
+    return Planner.choose(shape.outline, catalog, shapeClass(), estimates);
+  }
+
+  Choices cost(Catalog catalog, Estimates estimates, Choices fixed) {
+    return Planner.cost(shape.outline, catalog, shapeClass(), estimates, fixed);
+  }
+
+  PreparedPlan prepare(Choices choices) {
+    return new PreparedPlan(shape.outline, choices);
+  }
+}

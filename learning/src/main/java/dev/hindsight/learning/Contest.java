@@ -1,0 +1,83 @@
+package dev.hindsight.learning;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Whether a challenger needs less work than the incumbent, from pairs of runs on the same
+ * constants.
+ *
+ * <p>It is the ratio of the sums that counts, since that is what throughput follows. The challenger
+ * wins when the 95% upper bound on that ratio is under {@link #MARGIN}.
+ */
+final class Contest {
+  static final double MARGIN = 0.92;
+
+  private static final int LEAST_PAIRS = 3;
+
+  /** One heavy query can outweigh the rest, and then says nothing of how its own ratio varies. */
+  private static final double LEAST_NOISE = 0.1;
+
+  /**
+   * Student's t by degrees of freedom from 1: at 97.5%, because the bound is looked at after every
+   * pair.
+   */
+  private static final double[] STUDENT = {
+    12.7, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26, 2.23, 2.20
+  };
+
+  private final List<double[]> pairs = new ArrayList<>();
+  private final double slack;
+  private double challenger;
+  private double incumbent;
+
+  /** The challenger may fall behind by half of the incumbent's mean run, and no more. */
+  Contest(double incumbentMean) {
+    slack = incumbentMean / 2;
+  }
+
+  /** The work at which the challenger has lost, where the incumbent needed this much. */
+  double cutOff(double incumbentMicros) {
+    return incumbent + incumbentMicros + slack - challenger;
+  }
+
+  void add(double challengerMicros, double incumbentMicros) {
+    pairs.add(new double[] {challengerMicros, incumbentMicros});
+    challenger += challengerMicros;
+    incumbent += incumbentMicros;
+  }
+
+  int pairs() {
+    return pairs.size();
+  }
+
+  double ratio() {
+    return challenger / Math.max(1, incumbent);
+  }
+
+  double meanMicros() {
+    return challenger / pairs.size();
+  }
+
+  double upperBound() {
+    int count = pairs.size();
+    if (count < 2) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double ratio = ratio();
+    double squares =
+        pairs.stream().mapToDouble(pair -> Math.pow(pair[0] - ratio * pair[1], 2)).sum();
+    double floor = pairs.stream().mapToDouble(pair -> Math.pow(LEAST_NOISE * pair[0], 2)).sum();
+    double error = Math.sqrt(squares * count / (count - 1) + floor) / Math.max(1, incumbent);
+    return ratio + STUDENT[Math.min(count - 2, STUDENT.length - 1)] * error;
+  }
+
+  boolean isWon() {
+    return pairs.size() >= LEAST_PAIRS && upperBound() < MARGIN;
+  }
+
+  /** Whether it is no better, over queries that include a fair share of the heavy ones. */
+  boolean isHopeless() {
+    return pairs.size() >= 2 && incumbent >= 3 * slack && ratio() > MARGIN;
+  }
+}

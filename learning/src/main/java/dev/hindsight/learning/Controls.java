@@ -1,0 +1,71 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.learning.history.ClassHistory;
+import dev.hindsight.learning.history.Decision;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What an operator can do to a shape's plans. Each is a decision, and travels like any other. */
+final class Controls {
+  private final Decisions decisions;
+  private final Guard guard;
+
+  Controls(Decisions decisions, Guard guard) {
+    this.decisions = decisions;
+    this.guard = guard;
+  }
+
+  Decision pin(KnownShape shape, String plan) {
+    String reason = "pinned by an operator";
+    return decide(
+        decisions.next(shape.id, Decisions.WHOLE_SHAPE, plan, choicesOf(shape, plan), 0, reason));
+  }
+
+  Decision forget(KnownShape shape) {
+    String reason = "forgotten by an operator";
+    Set<Long> classes = new TreeSet<>(shape.cells.keySet());
+    decisions.all(shape.id).forEach(decision -> classes.add(decision.shapeClass()));
+    classes.remove(Decisions.WHOLE_SHAPE);
+    classes.forEach(key -> decide(decisions.next(shape.id, key, null, 0, reason)));
+    for (Cell cell : shape.cells.values()) {
+      cell.study.history = new ClassHistory();
+      cell.study.restart();
+      cell.study.panel.clear();
+      cell.fanOuts = Map.of();
+      cell.forgetHeavy();
+    }
+    return decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, reason));
+  }
+
+  private Decision decide(Decision decision) {
+    guard.decide(decision);
+    guard.tellOthers();
+    return decision;
+  }
+
+  private byte[] choicesOf(KnownShape shape, String plan) {
+    if (plan.equals(Decisions.BASELINE)) {
+      return new byte[0];
+    }
+    Stream<byte[]> inUse =
+        shape.cells.values().stream()
+            .flatMap(cell -> Stream.ofNullable(cell.selection.get()))
+            .flatMap(selection -> Stream.of(selection.plan(), selection.baseline()))
+            .filter(known -> known.id().equals(plan))
+            .map(Decisions::encode);
+    Stream<byte[]> earlier =
+        decisions.all(shape.id).stream()
+            .filter(decision -> !decision.isBaseline() && decision.plan().equals(plan))
+            .map(Decision::choices);
+    return Stream.concat(inUse, earlier)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new HindsightException(
+                    ErrorCode.NOT_FOUND, "shape " + shape.id + " has never used plan " + plan));
+  }
+}

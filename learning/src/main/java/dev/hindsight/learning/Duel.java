@@ -1,0 +1,46 @@
+package dev.hindsight.learning;
+
+/**
+ * Whether a learned plan's median latency is no worse than the baseline's: a sign test on pairs of
+ * runs, which stops as soon as it is clear.
+ */
+final class Duel {
+  enum Verdict {
+    HOLDS,
+    FAILS,
+    UNDECIDED
+  }
+
+  static final int MAX_PAIRS = 15;
+
+  /** Closer latencies than this are a tie, which the plan that does less work keeps. */
+  private static final double TOLERANCE = 1.05;
+
+  private static final int LEAD_TO_HOLD = 2;
+  private static final int DEFICIT_TO_FAIL = 5;
+
+  private int pairs;
+  private int lead;
+
+  void add(long learnedNanos, long baselineNanos) {
+    pairs++;
+    lead += learnedNanos <= baselineNanos * TOLERANCE ? 1 : -1;
+  }
+
+  /** The baseline had done several times the work, had taken longer, and had still not finished. */
+  void addRout() {
+    pairs++;
+    lead += LEAD_TO_HOLD;
+  }
+
+  int pairs() {
+    return pairs;
+  }
+
+  Verdict verdict() {
+    if (lead >= LEAD_TO_HOLD || (pairs >= MAX_PAIRS && lead >= 0)) {
+      return Verdict.HOLDS;
+    }
+    return lead <= -DEFICIT_TO_FAIL || pairs >= MAX_PAIRS ? Verdict.FAILS : Verdict.UNDECIDED;
+  }
+}

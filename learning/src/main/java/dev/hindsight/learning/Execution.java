@@ -1,0 +1,158 @@
+package dev.hindsight.learning;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One user's query, from its selected plan to its last row.
+ *
+ * <p>A run that blows its budget is planned again from the rows that it saw, on the same snapshot.
+ * Each budget is four times the last, so what is thrown away stays within a small multiple of the
+ * work of the plan that finishes.
+ */
+final class Execution {
+  private static final double BUDGET_GROWTH = 4;
+
+  /** Starting again must promise to be this many times as cheap as going on. */
+  private static final double SWITCH_MARGIN = 1.5;
+
+  private final QueryEngine engine;
+  private final Selector selector;
+  private final Recorder recorder;
+  private final Cell cell;
+  private final Selection selection;
+  private final Query query;
+
+  /** The least that each plan that was cut off would need. */
+  private final Map<Long, Double> abandoned = new HashMap<>();
+
+  private @Nullable Beliefs beliefs;
+  private @Nullable Choices next;
+  private double budget;
+  private PreparedPlan plan;
+  private PlanSource source;
+
+  Execution(
+      QueryEngine engine,
+      Selector selector,
+      Recorder recorder,
+      Cell cell,
+      Selection selection,
+      Query query) {
+    this.engine = engine;
+    this.selector = selector;
+    this.recorder = recorder;
+    this.cell = cell;
+    this.selection = selection;
+    this.query = query;
+    plan = selection.plan();
+    source = selection.source();
+  }
+
+  PreparedPlan plan() {
+    return plan;
+  }
+
+  PlanSource source() {
+    return source;
+  }
+
+  RunStats run(ResultSink sink) {
+    long start = System.nanoTime();
+    budget = selection.pinned() ? Double.POSITIVE_INFINITY : selection.forecast().budget();
+    double spent = 0;
+    while (true) {
+      RunStats run = attempt(sink);
+      spent += run.work().micros();
+      if (run.finished()) {
+        finished(run, spent, System.nanoTime() - start);
+        return run;
+      }
+      report(Fold.whole(Sample.Kind.FAILURE, cell, plan, query, run, 0), 0, null);
+      plan = cell.prepare(requireNonNull(next));
+      source = PlanSource.REPLANNED;
+    }
+  }
+
+  /** Returns a higher budget to go on with, or 0 to start again with a better plan. */
+  private double overrun(RunStats soFar) {
+    next = selector.plan(cell, () -> replan(soFar));
+    budget = BUDGET_GROWTH * Math.max(budget, soFar.work().micros());
+    return next.id() == plan.choices().id() ? budget : 0;
+  }
+
+  private RunStats attempt(ResultSink sink) {
+    try {
+      sink.plan(plan.id(), source);
+      return engine.run(query, plan, budget, this::overrun, sink);
+    } catch (HindsightException failure) {
+      report(Fold.failure(cell, plan, query), 0, null);
+      // What the baseline can answer must not fail because another plan needs more memory.
+      if (failure.code() != ErrorCode.MEMORY_LIMIT
+          || plan.id().equals(selection.baseline().id())
+          || !sink.reset()) {
+        throw failure;
+      }
+      plan = selection.baseline();
+      source = PlanSource.REPLANNED;
+      budget = Double.POSITIVE_INFINITY;
+      return attempt(sink);
+    }
+  }
+
+  private Choices replan(RunStats run) {
+    abandoned.put(plan.choices().id(), run.work().micros());
+    beliefs =
+        (beliefs == null ? selector.beliefs(cell) : beliefs)
+            .given(Beliefs.observed(plan.choices(), run));
+    Estimates estimates = beliefs.likeliest();
+    Catalog catalog = query.catalog();
+    PreparedPlan reserve = selection.reserve();
+    if (reserve != null && !abandoned.containsKey(reserve.choices().id())) {
+      return reserve.choices();
+    }
+    Choices current = cell.cost(catalog, estimates, plan.choices());
+    Choices best =
+        Stream.of(
+                cell.choose(catalog, estimates),
+                cell.cost(catalog, estimates, selection.baseline().choices()))
+            .min(Comparator.comparingDouble(this::price))
+            .orElseThrow();
+    return price(best) * SWITCH_MARGIN < price(current) - run.work().micros() ? best : current;
+  }
+
+  /** A plan that was cut off is taken to have been half done at best. */
+  private double price(Choices choices) {
+    return Math.max(choices.costMicros(), 2 * abandoned.getOrDefault(choices.id(), 0.0));
+  }
+
+  private void finished(RunStats run, double spent, long nanos) {
+    if (plan == selection.plan()) {
+      recorder.finished(cell, selection, query, run, nanos);
+    } else {
+
+      report(Fold.whole(Sample.Kind.OUTLIER, cell, plan, query, run, nanos), spent, plan.choices());
+    }
+  }
+
+  private void report(Sample sample, double micros, @Nullable Choices rescue) {
+    recorder.whole(new Observation(cell, selection, sample, query, micros, 0, rescue));
+  }
+}

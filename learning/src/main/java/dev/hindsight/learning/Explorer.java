@@ -1,0 +1,170 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.plan.Choices;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for better plans, where most work is spent, within a budget.
+ *
+ * <p>Searches that find nothing are paid for from a purse that fills with a small share of the work
+ * that users' queries do. Each miss doubles the work that a cell must do before its next search, so
+ * a settled workload pays next to nothing.
+ */
+final class Explorer {
+  private static final double SHARE_OF_WORK = 0.02;
+  private static final double FULL_PURSE_MICROS = 1_500_000;
+  private static final int MAX_RUNNING = 4;
+  private static final int MAX_WAITING = 4_096;
+  private static final int LEAST_PANEL = 3;
+  private static final int FREE_MISSES = 3;
+  private static final int MAX_DOUBLINGS = 12;
+  private static final long MAX_TURN_NANOS = 20_000_000;
+
+  private record Result(Contest contest, Duel.Verdict verdict) {}
+
+  private final Laboratory laboratory;
+  private final Selector selector;
+  private final Guard guard;
+  private final Set<Cell> waiting = new HashSet<>();
+  private double purseMicros = FULL_PURSE_MICROS;
+  private int running;
+
+  Explorer(Laboratory laboratory, Selector selector, Guard guard) {
+    this.laboratory = laboratory;
+    this.selector = selector;
+    this.guard = guard;
+  }
+
+  void onTraffic(Cell cell, double micros) {
+    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + SHARE_OF_WORK * micros);
+    cell.study.microsSinceSearch += micros;
+    enlist(cell);
+  }
+
+  /** Starts as many trials as there is room and budget for. */
+  void advance() {
+    long start = System.nanoTime();
+    while (running < MAX_RUNNING && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS) {
+      Cell cell =
+          waiting.stream()
+              .filter(candidate -> !candidate.study.onTrial)
+              .max(Comparator.comparingDouble(Explorer::promise))
+              .orElse(null);
+      if (cell == null) {
+        return;
+      }
+      waiting.remove(cell);
+      search(cell);
+    }
+  }
+
+  private static double promise(Cell cell) {
+    return Math.scalb(cell.study.microsSinceSearch, -Math.min(cell.study.misses, MAX_DOUBLINGS));
+  }
+
+  private void enlist(Cell cell) {
+    Study study = cell.study;
+    if (study.panel.size() >= LEAST_PANEL
+        && (study.misses < FREE_MISSES || promise(cell) >= study.lastSearchMicros)
+        && !cell.selected().pinned()) {
+      if (waiting.size() >= MAX_WAITING) {
+        waiting.clear(); // Those with traffic come back.
+      }
+      waiting.add(cell);
+    }
+  }
+
+  private void search(Cell cell) {
+    Selection selection = cell.selected();
+    long start = System.nanoTime();
+    cell.fanOuts = Map.copyOf(cell.study.history.steps());
+    Choices candidate = Candidates.next(cell, selection, selector.beliefs(cell));
+    double planningMicros = (System.nanoTime() - start) / 1e3;
+    if (candidate == null || selection.pinned()) {
+      missed(cell, planningMicros);
+      return;
+    }
+    PreparedPlan challenger = cell.prepare(candidate);
+    List<Study.Recent> panel = cell.study.shuffledPanel();
+    running++;
+    cell.study.onTrial = true;
+    laboratory
+        .run(cell, trial -> contest(trial, challenger, selection, panel))
+        .thenAccept(
+            outcome -> {
+              running--;
+              cell.study.onTrial = false;
+              judge(
+                  cell,
+                  selection,
+                  challenger,
+                  outcome.result(),
+                  planningMicros + outcome.spentMicros());
+              advance();
+            });
+  }
+
+  private static Result contest(
+      Trial trial, PreparedPlan challenger, Selection selection, List<Study.Recent> panel) {
+    Contest contest = trial.challenge(challenger, selection, panel);
+    if (!contest.isWon()) {
+      return new Result(contest, Duel.Verdict.FAILS);
+    }
+    boolean isBaseline = challenger.id().equals(selection.baseline().id());
+    return new Result(
+        contest,
+        isBaseline ? Duel.Verdict.HOLDS : trial.duel(challenger, selection, panel).verdict());
+  }
+
+  private void judge(
+      Cell cell, Selection tried, PreparedPlan challenger, @Nullable Result result, double micros) {
+    Selection now = cell.selected();
+    if (result == null
+        || result.verdict() == Duel.Verdict.UNDECIDED
+        || now.plan() != tried.plan()
+        || now.pinned()) {
+      missed(cell, micros);
+      return;
+    }
+    Contest contest = result.contest();
+    String evidence =
+        String.format(
+            Locale.ROOT,
+            "%.2g of the work of plan %s in %d trials",
+            contest.ratio(),
+            tried.plan().id(),
+            contest.pairs());
+    if (result.verdict() == Duel.Verdict.HOLDS) {
+      String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
+      guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
+      cell.study.misses = 0;
+      enlist(cell);
+      return;
+    }
+    if (contest.isWon()) {
+      cell.study.reject(
+          challenger.choices(), "needed " + evidence + ", but was slower than the baseline");
+    } else if (contest.ratio() > Contest.MARGIN) {
+      cell.study.reject(challenger.choices(), "needed at least " + evidence);
+    }
+    missed(cell, micros);
+  }
+
+  private void missed(Cell cell, double micros) {
+    Study study = cell.study;
+    purseMicros -= micros;
+    study.lastSearchMicros = micros;
+    if (++study.misses < FREE_MISSES) {
+      enlist(cell);
+    } else {
+      study.microsSinceSearch = 0;
+    }
+  }
+}

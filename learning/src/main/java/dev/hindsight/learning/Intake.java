@@ -1,0 +1,105 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.learning.history.Runs;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.learning.log.LogClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes the event loops' samples to the log, and keeps each cell's forecast up to date. */
+final class Intake {
+  private static final int RARE_QUERIES = 12;
+  private static final long RARE_GAP_NANOS = 10_000_000_000L;
+
+  private final LogClient log;
+  private final Explorer explorer;
+  private final Guard guard;
+  private long finished;
+  private long covered;
+  private long replanned;
+
+  Intake(LogClient log, Explorer explorer, Guard guard) {
+    this.log = log;
+    this.explorer = explorer;
+    this.guard = guard;
+  }
+
+  void take(List<Observation> observations, long nowNanos) {
+    Map<Cell, Long> runs = new HashMap<>();
+    observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
+    runs.keySet().forEach(Intake::noticeChangedData);
+    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L)));
+    for (Cell cell : runs.keySet()) {
+      Study study = cell.study;
+      cell.rare =
+          study.queriesOfThisPlan < RARE_QUERIES || nowNanos - study.lastSeenNanos > RARE_GAP_NANOS;
+      study.lastSeenNanos = nowNanos;
+      forecast(cell);
+      guard.onTraffic(cell, nowNanos);
+    }
+  }
+
+  void addMetrics(Map<String, Number> metrics) {
+    metrics.put("hindsight_forecast_runs_total", finished);
+    metrics.put("hindsight_forecast_covered_total", covered);
+    metrics.put("hindsight_queries_replanned_total", replanned);
+  }
+
+  private void take(Observation seen, long recentRuns) {
+    Cell cell = seen.cell();
+    Study study = cell.study;
+    Sample sample = seen.sample();
+    Selection selection = seen.selection();
+    log.append(sample);
+    boolean current = selection.era() == study.era;
+    if (current) {
+      study.history.add(sample);
+    }
+    if (sample.kind() == Sample.Kind.FAILURE) {
+      return;
+    }
+    Runs runs = sample.runs();
+    finished += runs.count();
+    covered += seen.covered();
+    study.queries += runs.count();
+    study.queriesOfThisPlan += runs.count();
+    cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
+    String plan = current ? selection.plan().id() : "";
+    if (cell.shape.isReplayable) {
+      study.offer(new Study.Recent(seen.query(), plan, seen.micros()), runs.count(), recentRuns);
+    }
+    if (seen.rescue() != null) {
+      replanned++;
+      study.suggestion = seen.rescue();
+    }
+    if (current && !cell.isHeavyTwin() && selection.forecast().isOutlier(seen.micros())) {
+      cell.markHeavy(seen.query());
+    }
+    explorer.onTraffic(cell, Math.max(runs.work(), seen.micros()));
+  }
+
+  private static void noticeChangedData(Cell cell) {
+    Study study = cell.study;
+    int era = cell.selected().era();
+    if (era != study.era) {
+      study.era = era;
+      study.restart();
+      study.lease.probation();
+      cell.forgetHeavy();
+    }
+  }
+
+  private static void forecast(Cell cell) {
+    Selection selection = cell.selected();
+    Runs runs = cell.study.history.runsOf(selection.plan().id());
+    Forecast old = selection.forecast();
+    Forecast next = Forecast.of(runs);
+    // Each new selection starts a new fold, so a forecast that has settled is left alone.
+    if (next.runs() >= 2
+        && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
+      cell.fanOuts = Map.copyOf(cell.study.history.steps());
+      cell.selection.compareAndSet(selection, selection.expecting(next));
+    }
+  }
+}

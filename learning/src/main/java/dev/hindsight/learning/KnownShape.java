@@ -1,0 +1,50 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.ShapeClass;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** A shape that this gateway has seen, with a cell for each class of its constants. */
+final class KnownShape {
+  private static final int MAX_CELLS = 48;
+
+  final String id;
+  final Outline outline;
+
+  /** Trials never send another endpoint a query that no user asked for. */
+  final boolean isReplayable;
+
+  final Map<Long, Cell> cells = new ConcurrentHashMap<>();
+
+  /** Owned by the learning thread. */
+  final Traffic traffic = new Traffic();
+
+  KnownShape(Shape shape) {
+    id = shape.id();
+    outline = Outline.of(shape);
+    isReplayable =
+        IntStream.range(0, outline.items())
+            .noneMatch(item -> outline.describe(item).equals("SERVICE"));
+  }
+
+  /** The cell for a query's constants. One that skips history goes by the catalog alone. */
+  Cell cellOf(Query query) {
+    Cell cell = cell(ShapeClass.of(outline, query.parameters(), query.catalog()) << 1);
+    return query.baseline() || !cell.knowsAsHeavy(query) ? cell : cell(cell.key | 1);
+  }
+
+  private Cell cell(long key) {
+    Cell cell = cells.get(key);
+    if (cell != null) {
+      return cell;
+    }
+    // Past the bound a class is still planned rightly, but anew for each query.
+    return cells.size() >= MAX_CELLS
+        ? new Cell(this, key)
+        : cells.computeIfAbsent(key, _ -> new Cell(this, key));
+  }
+}

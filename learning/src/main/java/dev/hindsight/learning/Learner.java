@@ -1,0 +1,330 @@
+package dev.hindsight.learning;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a gateway's queries on the best plans that it knows, and learns from how they ran.
+ *
+ * <p>Methods that report on or change a shape wait for the learning thread: call them in a fiber.
+ * They give maps and lists that are ready for JSON, and never show a query's constants.
+ */
+public final class Learner implements QueryRunner, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
+
+  /** In items of all shapes together, each shape counting as a few more. */
+  private static final long MAX_REMEMBERED_ITEMS = 60_000;
+
+  private static final long TICK_MILLIS = 250;
+  private static final int TICKS_PER_FOLD = 4;
+  private static final double UNKNOWN_SHAPE_MICROS = 1_000;
+
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("learning").daemon().factory());
+  private final ExecutorService planning =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
+  private final Cache<String, KnownShape> shapes =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_REMEMBERED_ITEMS)
+          .<String, KnownShape>weigher((_, shape) -> 6 + shape.outline.items())
+          .executor(Runnable::run)
+          .build();
+  private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // One for each learner, which lives as long as its threads.
+  private final ThreadLocal<Recorder> recorder = ThreadLocal.withInitial(this::newRecorder);
+
+  private final Decisions decisions = new Decisions();
+  private final QueryEngine engine;
+  private final LogClient log;
+  private final Selector selector;
+  private final Laboratory laboratory;
+  private final Guard guard;
+  private final Explorer explorer;
+  private final Intake intake;
+  private final Controls controls;
+  private volatile Map<String, Number> metrics = Map.of();
+  private long ticks;
+
+  private Learner(
+      QueryEngine engine,
+      Network network,
+      EventExecutorGroup loops,
+      Supplier<CompletableFuture<Catalog>> snapshots,
+      List<String> planners,
+      List<String> gateways) {
+    this.engine = engine;
+    log = new LogClient(planners, network, thread, this::hearFromLog);
+    selector = new Selector(decisions, log::fanOuts, planning);
+    laboratory = new Laboratory(engine, loops, snapshots, thread, log);
+    guard =
+        new Guard(
+            network,
+            gateways,
+            shapes.policy()::getIfPresentQuietly,
+            decisions,
+            selector,
+            laboratory,
+            log);
+    explorer = new Explorer(laboratory, selector, guard);
+    intake = new Intake(log, explorer, guard);
+    controls = new Controls(decisions, guard);
+  }
+
+  /**
+   * Starts learning, and returns at once. Queries may follow, whether or not a planner is up.
+   *
+   * @param loops where trials run
+   * @param snapshots gives each trial its snapshot
+   * @param planners the names of all planner nodes
+   * @param gateways the names of all gateway nodes, this one included
+   */
+  public static Learner start(
+      QueryEngine engine,
+      Network network,
+      EventExecutorGroup loops,
+      Supplier<CompletableFuture<Catalog>> snapshots,
+      List<String> planners,
+      List<String> gateways) {
+    Learner learner = new Learner(engine, network, loops, snapshots, planners, gateways);
+    network.serve(Service.GUARD, learner::hearFromGateway);
+    learner.thread.scheduleWithFixedDelay(learner::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    return learner;
+  }
+
+  @Override
+  public void run(Query query, ResultSink sink) {
+    Cell cell = cellOf(query);
+    Selection selection = selector.select(cell, query.catalog());
+    if (skipsHistory(query)) {
+      runBaseline(query, selection, sink);
+    } else {
+      new Execution(engine, selector, recorder.get(), cell, selection, query).run(sink);
+    }
+  }
+
+  /** About how much CPU time the query will take, on all nodes. It never plans or waits. */
+  public double predictedMicros(Query query) {
+    KnownShape shape = shapes.policy().getIfPresentQuietly(query.shape().id());
+    Selection selection = shape == null ? null : shape.cellOf(query).selection.get();
+    if (selection == null) {
+      return UNKNOWN_SHAPE_MICROS;
+    }
+    return skipsHistory(query)
+        ? selection.baseline().choices().costMicros()
+        : selection.forecast().mean();
+  }
+
+  /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
+  public Map<String, Object> explain(Query query, boolean analyze) {
+    Cell cell = cellOf(query);
+    Selection selected = selector.select(cell, query.catalog());
+    boolean plain = skipsHistory(query);
+    Selection selection =
+        plain ? selected.toBaseline("the request asked for the baseline") : selected;
+    PreparedPlan plan = selection.plan();
+    PlanSource source = selection.source();
+    Trial.Run actual = null;
+    if (analyze) {
+      long start = System.nanoTime();
+      Execution execution = new Execution(engine, selector, recorder.get(), cell, selection, query);
+      RunStats stats =
+          plain
+              ? runBaseline(query, selection, ResultSink.DISCARD)
+              : execution.run(ResultSink.DISCARD);
+      actual = new Trial.Run(stats, System.nanoTime() - start);
+      plan = execution.plan();
+      source = execution.source();
+    }
+    Choices choices = plan.choices();
+    Estimates estimates = plain ? Estimates.CATALOG : selector.beliefs(cell).likeliest();
+    PreparedPlan costed =
+        cell.prepare(selector.plan(cell, () -> cell.cost(query.catalog(), estimates, choices)));
+    Map<String, Object> report = Reports.explanation(cell, selection, costed, source, actual);
+    if (query.stores() != Query.ALL_STORES) {
+      Reports.hideEstimates(report);
+    }
+    report.put("sources", engine.explainSources(query, cell.shape.outline));
+    return report;
+  }
+
+  /** The shapes that this gateway has run, busiest first. */
+  public List<Map<String, Object>> shapes() {
+    return ask(() -> Reports.shapes(shapes.asMap().values(), decisions));
+  }
+
+  /** One shape's traffic, classes, plans, evidence and changes of plan. */
+  public Map<String, Object> shape(String id) {
+    return ask(() -> Reports.shape(known(id), decisions, System.nanoTime()));
+  }
+
+  /**
+   * Holds a shape to one of its plans, or to {@code baseline}, on all gateways, until forgotten.
+   */
+  public Map<String, Object> pin(String id, String plan) {
+    ask(() -> controls.pin(known(id), plan));
+    return shape(id);
+  }
+
+  /** Drops a shape's pin and learned plans on all gateways. Learning starts again. */
+  public Map<String, Object> forget(String id) {
+    ask(() -> controls.forget(known(id)));
+    return shape(id);
+  }
+
+  /** Searches for the best plans for about this long, and compares the ones in use with them. */
+  public Map<String, Object> regret(int seconds) {
+    return Fiber.await(
+        ask(() -> new Regret(laboratory, selector, shapes.asMap().values(), seconds).start()));
+  }
+
+  /** Values by Prometheus name, a moment old. Names that end in {@code _total} are counters. */
+  public Map<String, Number> metrics() {
+    return metrics;
+  }
+
+  /** Stops learning. What has not reached the log by now is given one chance to. */
+  @Override
+  public void close() {
+    if (!thread.isShutdown()) {
+      thread.execute(() -> log.exchange(System.nanoTime()));
+    }
+    thread.close();
+    planning.shutdown();
+  }
+
+  private static boolean skipsHistory(Query query) {
+    return query.baseline() || query.transaction() != null;
+  }
+
+  private RunStats runBaseline(Query query, Selection selection, ResultSink sink) {
+    sink.plan(selection.baseline().id(), PlanSource.BASELINE);
+    return engine.run(query, selection.baseline(), Double.POSITIVE_INFINITY, sink);
+  }
+
+  private Cell cellOf(Query query) {
+    KnownShape shape = shapes.getIfPresent(query.shape().id());
+    return (shape != null
+            ? shape
+            : shapes.get(query.shape().id(), _ -> new KnownShape(query.shape())))
+        .cellOf(query);
+  }
+
+  private KnownShape known(String id) {
+    KnownShape shape = shapes.getIfPresent(id);
+    if (shape == null) {
+      throw new HindsightException(ErrorCode.NOT_FOUND, "this gateway has not run shape " + id);
+    }
+    return shape;
+  }
+
+  private <T> T ask(Supplier<T> question) {
+    return Fiber.await(
+        CompletableFuture.supplyAsync(
+            () -> {
+              drain(true);
+              return question.get();
+            },
+            thread));
+  }
+
+  private Recorder newRecorder() {
+    Recorder created = new Recorder();
+    recorders.add(created);
+    return created;
+  }
+
+  private void hearFromLog(Decision decision) {
+    guard.hear(decision, false);
+  }
+
+  private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          for (Decoder in = new Decoder(message); in.hasMore(); ) {
+            guard.hear(Decision.read(in), true);
+          }
+          return new byte[0];
+        },
+        thread);
+  }
+
+  private void tick() {
+    try {
+      drain(++ticks % TICKS_PER_FOLD == 0);
+      guard.advance();
+      guard.tellOthers();
+      if (!log.isSettled()) {
+        log.exchange(System.nanoTime());
+      }
+      metrics = measure();
+      explorer.advance();
+    } catch (RuntimeException failure) {
+      LOG.error("Learning skipped a turn", failure); // Or else no lease would ever run out.
+    }
+  }
+
+  private void drain(boolean foldsToo) {
+    List<Observation> observations = new ArrayList<>();
+    for (Recorder each : recorders) {
+      observations.addAll(each.takeWhole());
+      if (foldsToo) {
+        each.takeFolds().forEach(fold -> observations.add(fold.observation()));
+      }
+    }
+    intake.take(observations, System.nanoTime());
+  }
+
+  private Map<String, Number> measure() {
+    Map<String, Number> values = new TreeMap<>();
+    LogClient.Counts counts = log.counts();
+    values.put(
+        "hindsight_samples_produced_total",
+        laboratory.runs() + recorders.stream().mapToLong(Recorder::produced).sum());
+    values.put("hindsight_samples_logged_total", counts.logged());
+    values.put(
+        "hindsight_samples_shed_total",
+        counts.shed() + recorders.stream().mapToLong(Recorder::shed).sum());
+    values.put("hindsight_samples_waiting", counts.waiting());
+    values.put("hindsight_trial_runs_total", laboratory.runs());
+    values.put("hindsight_trial_work_seconds_total", laboratory.spentMicros() / 1e6);
+    values.put("hindsight_shapes", shapes.estimatedSize());
+    intake.addMetrics(values);
+    guard.addMetrics(values);
+    return Collections.unmodifiableMap(values);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.hindsight.learning;
+
+/**
+ * A learned plan's right to run, which only paired trials against the baseline extend.
+ *
+ * <p>Invariant: under traffic, a plan runs for at most {@link #TERM_NANOS} after its last renewal.
+ * A class with no traffic costs nothing: its trial falls due with its next query, and it has {@link
+ * #GRACE_NANOS} from then.
+ */
+final class Lease {
+  static final long TERM_NANOS = 30_000_000_000L;
+  static final long GRACE_NANOS = 8_000_000_000L;
+
+  private static final long EARLIEST_RENEWAL_NANOS = 12_000_000_000L;
+  private static final long RENEWAL_WINDOW_NANOS = 10_000_000_000L;
+  private static final long RETRY_NANOS = 1_000_000_000L;
+
+  private boolean granted;
+  private long grantedNanos;
+  private boolean due;
+  private long dueNanos;
+  private long nextTrialNanos;
+
+  void renew(long nowNanos) {
+    granted = true;
+    grantedNanos = nowNanos;
+    due = false;
+  }
+
+  /** For a plan that has not been tried on today's data. */
+  void probation() {
+    granted = false;
+    due = false;
+  }
+
+  /**
+   * Hears of traffic, and returns whether a trial is due.
+   *
+   * @param turn from 0 to 1: where in the window this gateway's turn comes
+   */
+  boolean onTraffic(long nowNanos, double turn) {
+    if (!due
+        && (!granted
+            || nowNanos - grantedNanos >= EARLIEST_RENEWAL_NANOS + turn * RENEWAL_WINDOW_NANOS)) {
+      due = true;
+      dueNanos = nowNanos;
+      nextTrialNanos = nowNanos;
+    }
+    return due && nowNanos - nextTrialNanos >= 0;
+  }
+
+  /** A trial decided nothing, as when a store is down. */
+  void postpone(long nowNanos) {
+    nextTrialNanos = nowNanos + RETRY_NANOS;
+  }
+
+  boolean isDue() {
+    return due;
+  }
+
+  boolean hasLapsed(long nowNanos) {
+    return due && nowNanos - dueNanos >= GRACE_NANOS && remainingNanos(nowNanos) == 0;
+  }
+
+  long remainingNanos(long nowNanos) {
+    return granted ? Math.max(0, TERM_NANOS - (nowNanos - grantedNanos)) : 0;
+  }
+}

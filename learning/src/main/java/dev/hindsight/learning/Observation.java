@@ -1,0 +1,23 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Choices;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sample, with what the learning thread needs beside it.
+ *
+ * @param query one of the queries that ran
+ * @param micros the work that this one query took, in all its attempts
+ * @param covered how many of the runs their forecast's interval held
+ * @param rescue the plan that finished a run which its first plan did not
+ */
+record Observation(
+    Cell cell,
+    Selection selection,
+    Sample sample,
+    Query query,
+    double micros,
+    long covered,
+    @Nullable Choices rescue) {}

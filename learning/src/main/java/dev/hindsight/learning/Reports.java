@@ -1,0 +1,245 @@
+package dev.hindsight.learning;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.Moments;
+import dev.hindsight.learning.history.Runs;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Work;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of queries and shapes, as maps and lists for JSON. Parameters show as $n. */
+final class Reports {
+  private static final int MAX_LISTED_SHAPES = 1_000;
+
+  private Reports() {}
+
+  /** From names and values in turn. */
+  static Map<String, Object> object(Object... fields) {
+    Map<String, Object> object = new LinkedHashMap<>();
+    for (int field = 0; field < fields.length; field += 2) {
+      object.put((String) fields[field], fields[field + 1]);
+    }
+    return object;
+  }
+
+  static Map<String, Object> explanation(
+      Cell cell,
+      Selection selection,
+      PreparedPlan plan,
+      PlanSource source,
+      Trial.@Nullable Run actual) {
+    Forecast forecast = selection.forecast();
+    Map<String, Object> report =
+        object(
+            "shape", cell.shape.id,
+            "class", Cell.describe(cell.key),
+            "plan", plan.id(),
+            "source", name(source),
+            "why",
+                source == PlanSource.REPLANNED
+                    ? "plan " + selection.plan().id() + " far exceeded its predicted work"
+                    : selection.reason(),
+            "baselinePlan", selection.baseline().id(),
+            "predictedWorkMicros", forecast(forecast),
+            "steps",
+                steps(cell.shape.outline, plan.choices(), actual == null ? null : actual.stats()));
+    if (actual != null) {
+      Work work = actual.stats().work();
+      report.put(
+          "actual",
+          object(
+              "rows", actual.stats().resultRows(),
+              "millis", rounded(actual.nanos() / 1e6),
+              "workMicros", rounded(work.micros()),
+              "requests", work.requests(),
+              "rounds", work.rounds(),
+              "indexEntries", work.entries(),
+              "stores", storeNames(selection.catalog(), actual.stats().stores())));
+    }
+    return report;
+  }
+
+  /**
+   * Estimates rest on the counts of all stores, and so are not for a user who may read only some.
+   */
+  static void hideEstimates(Map<String, Object> explanation) {
+    explanation.remove("predictedWorkMicros");
+    for (Object step : (List<?>) requireNonNull(explanation.get("steps"))) {
+      ((Map<?, ?>) step)
+          .keySet()
+          .removeAll(Set.of("estimatedRows", "catalogFanOut", "estimatedFanOut"));
+    }
+  }
+
+  static List<Map<String, Object>> shapes(Collection<KnownShape> shapes, Decisions decisions) {
+    return shapes.stream()
+        .sorted(Comparator.comparingLong(shape -> -shape.traffic.queries()))
+        .limit(MAX_LISTED_SHAPES)
+        .map(shape -> summary(shape, decisions))
+        .toList();
+  }
+
+  static Map<String, Object> shape(KnownShape shape, Decisions decisions, long nowNanos) {
+    Map<String, Object> report = summary(shape, decisions);
+    report.put("classes", planned(shape).map(cell -> shapeClass(cell, nowNanos)).toList());
+    report.put(
+        "changes",
+        decisions.all(shape.id).stream()
+            .sorted(Comparator.comparingLong(Decision::timeMillis))
+            .map(Reports::change)
+            .toList());
+    report.put("latency", shape.traffic.periods().stream().map(Reports::period).toList());
+    return report;
+  }
+
+  private static Stream<Cell> planned(KnownShape shape) {
+    return shape.cells.values().stream()
+        .filter(cell -> cell.selection.get() != null)
+        .sorted(Comparator.comparingLong(cell -> cell.key));
+  }
+
+  private static Map<String, Object> summary(KnownShape shape, Decisions decisions) {
+    Traffic traffic = shape.traffic;
+    List<Traffic.Period> periods = traffic.periods();
+    return object(
+        "id", shape.id,
+        "patterns",
+            IntStream.range(0, shape.outline.items()).mapToObj(shape.outline::describe).toList(),
+        "queries", traffic.queries(),
+        "meanWorkMicros", rounded(traffic.micros() / Math.max(1, traffic.queries())),
+        "latencyMillis", periods.isEmpty() ? 0 : millis(periods.getLast().logLatency()),
+        "source",
+            planned(shape).anyMatch(cell -> cell.selected().isLearned()) ? "learned" : "baseline",
+        "pinned", planned(shape).anyMatch(cell -> cell.selected().pinned()),
+        "planChanges", decisions.all(shape.id).size());
+  }
+
+  private static Map<String, Object> shapeClass(Cell cell, long nowNanos) {
+    Selection selection = cell.selected();
+    Study study = cell.study;
+    return object(
+        "class", Cell.describe(cell.key),
+        "queries", study.queries,
+        "plan", selection.plan().id(),
+        "source", name(selection.source()),
+        "why", selection.reason(),
+        "baselinePlan", selection.baseline().id(),
+        "leaseSeconds",
+            selection.isLearned()
+                ? TimeUnit.NANOSECONDS.toSeconds(study.lease.remainingNanos(nowNanos))
+                : 0,
+        "predictedWorkMicros", forecast(selection.forecast()),
+        "steps", steps(cell.shape.outline, selection.plan().choices(), null),
+        "plans",
+            study.history.plans().entrySet().stream()
+                .map(plan -> evidence(cell, plan.getKey(), plan.getValue()))
+                .toList());
+  }
+
+  private static Map<String, Object> evidence(Cell cell, String plan, Runs runs) {
+    return object(
+        "plan", plan,
+        "runs", runs.count(),
+        "unfinished", runs.failed(),
+        "meanWorkMicros", rounded(runs.meanWork()),
+        "latencyMillis", millis(runs.logLatency()),
+        "stores", storeNames(cell.selected().catalog(), runs.stores()),
+        "verdict", cell.study.verdicts.getOrDefault(Long.parseUnsignedLong(plan, 16), ""));
+  }
+
+  private static Map<String, Object> change(Decision decision) {
+    return object(
+        "time", Instant.ofEpochMilli(decision.timeMillis()).toString(),
+        "class",
+            decision.shapeClass() == Decisions.WHOLE_SHAPE
+                ? "all"
+                : Cell.describe(decision.shapeClass()),
+        "number", decision.number(),
+        "plan", decision.isBaseline() ? Decisions.BASELINE : decision.plan(),
+        "reason", decision.reason());
+  }
+
+  private static Map<String, Object> period(Traffic.Period period) {
+    return object(
+        "time", Instant.ofEpochMilli(period.startMillis()).toString(),
+        "queries", period.queries(),
+        "learned", period.learned(),
+        "latencyMillis", millis(period.logLatency()));
+  }
+
+  private static List<Map<String, Object>> steps(
+      Outline outline, Choices choices, @Nullable RunStats actual) {
+    List<Map<String, Object>> steps = new ArrayList<>();
+    for (int block = 0; block < choices.blocks().size(); block++) {
+      for (Choices.Move move : choices.blocks().get(block)) {
+        int item = move.step().item();
+        Map<String, Object> step =
+            object(
+                "block", block,
+                "step", outline.describe(item),
+                "method", name(move.method()),
+                "estimatedRows", rounded(move.rows() * move.fanOut()),
+                "catalogFanOut", rounded(move.catalogFanOut()),
+                "estimatedFanOut", rounded(move.fanOut()));
+        if (actual != null) {
+          step.put("actualRowsIn", actual.rowsIn()[item]);
+          step.put("actualRows", actual.rowsOut()[item]);
+        }
+        steps.add(step);
+      }
+    }
+    return steps;
+  }
+
+  private static Map<String, Object> forecast(Forecast forecast) {
+    return object(
+        "mean", rounded(forecast.mean()),
+        "low", rounded(forecast.low()),
+        "high", rounded(forecast.high()),
+        "runs", forecast.runs());
+  }
+
+  private static List<String> storeNames(Catalog catalog, long stores) {
+    return catalog.layout().stores().stream()
+        .filter(store -> (stores >>> store.id() & 1) != 0)
+        .map(Store::name)
+        .toList();
+  }
+
+  /** The geometric mean. */
+  private static double millis(Moments logNanos) {
+    return logNanos.weight() == 0 ? 0 : rounded(Math.exp(logNanos.mean()) / 1e6);
+  }
+
+  private static double rounded(double value) {
+    return Double.isFinite(value)
+        ? new BigDecimal(value).round(new MathContext(3)).doubleValue()
+        : Double.MAX_VALUE;
+  }
+
+  private static String name(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

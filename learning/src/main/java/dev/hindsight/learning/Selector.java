@@ -1,0 +1,195 @@
+package dev.hindsight.learning;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.SharedFanOuts;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.wire.Fiber;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Works out a cell's selection: for its first query, after a bulk load, and on a new decision. */
+final class Selector {
+  private static final Logger LOG = LoggerFactory.getLogger(Selector.class);
+
+  /** Shapes with more items can take over a millisecond to plan. */
+  private static final int MAX_ITEMS_ON_LOOP = 10;
+
+  /** An untried plan runs only if, on cautious estimates, it is this many times as cheap. */
+  private static final double UNTRIED_MARGIN = 2;
+
+  /** A smaller change in every estimate leaves what was learned standing. */
+  private static final double MOVED_FACTOR = 1.6;
+
+  private final Decisions decisions;
+  private final Supplier<SharedFanOuts> shared;
+  private final Executor offLoop;
+
+  Selector(Decisions decisions, Supplier<SharedFanOuts> shared, Executor offLoop) {
+    this.decisions = decisions;
+    this.shared = shared;
+    this.offLoop = offLoop;
+  }
+
+  /** The selection as of the catalog's statistics, or later ones. Call it in a fiber. */
+  Selection select(Cell cell, Catalog catalog) {
+    Selection known = cell.selection.get();
+    if (isFresh(known, catalog)) {
+      return requireNonNull(known);
+    }
+    if (isQuick(cell)) {
+      return refresh(cell, catalog);
+    }
+    CompletableFuture<Selection> mine = new CompletableFuture<>();
+    CompletableFuture<Selection> theirs = cell.planning.compareAndExchange(null, mine);
+    if (theirs == null) {
+      mine.completeAsync(() -> refresh(cell, catalog), offLoop)
+          .whenComplete((_, _) -> cell.planning.set(null));
+    }
+    return Fiber.await(theirs == null ? mine : theirs);
+  }
+
+  /** Plans on the caller's loop if that is quick, and else waits for another thread to. */
+  <T> T plan(Cell cell, Supplier<T> planning) {
+    return isQuick(cell)
+        ? planning.get()
+        : Fiber.await(CompletableFuture.supplyAsync(planning, offLoop));
+  }
+
+  Beliefs beliefs(Cell cell) {
+    return new Beliefs(cell.fanOuts, shared.get());
+  }
+
+  /** What the decisions that hold now make of a selection. */
+  Selection decided(Cell cell, Selection selection) {
+    Decision pin = decisions.current(cell.shape.id, Decisions.WHOLE_SHAPE);
+    boolean pinned = pin != null && !pin.isBaseline();
+    Decision decision = pinned ? pin : decisions.current(cell.shape.id, cell.key);
+    if (decision == null) {
+      return selection.toBaseline("no better plan is known");
+    }
+    Selection result = selection.toBaseline(decision.reason());
+    if (decision.choices().length > 0) {
+      try {
+        Choices stored = Choices.read(new Decoder(decision.choices()));
+        Choices costed = cell.cost(selection.catalog(), beliefs(cell).likeliest(), stored);
+        double micros = decision.work() > 0 ? decision.work() : costed.costMicros();
+        result = result.running(cell.prepare(costed), Forecast.guess(micros), decision.reason());
+      } catch (RuntimeException unfit) {
+        LOG.warn(
+            "Plan {} does not fit shape {}: {}", decision.plan(), cell.shape.id, unfit.toString());
+        result = selection.toBaseline("the stored plan does not fit this version");
+      }
+    }
+    return pinned ? result.pin() : result;
+  }
+
+  private static boolean isFresh(@Nullable Selection known, Catalog catalog) {
+    return known != null && known.catalog().statisticsEpoch() >= catalog.statisticsEpoch();
+  }
+
+  private static boolean isQuick(Cell cell) {
+    return cell.shape.outline.items() <= MAX_ITEMS_ON_LOOP;
+  }
+
+  private Selection refresh(Cell cell, Catalog catalog) {
+    return requireNonNull(
+        cell.selection.updateAndGet(
+            known -> {
+              if (known == null) {
+                return first(cell, catalog);
+              }
+              return isFresh(known, catalog) ? known : recost(cell, known, catalog);
+            }));
+  }
+
+  private Selection first(Cell cell, Catalog catalog) {
+    PreparedPlan baseline = cell.prepare(cell.choose(catalog, Estimates.CATALOG));
+    Selection selection = decided(cell, Selection.ofBaseline(catalog, baseline, "", 0));
+    if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
+      return selection;
+    }
+    return shared.get().bySignature().isEmpty()
+        ? selection
+        : predicted(cell, selection, "the history of other shapes predicts");
+  }
+
+  /** The selection, or a plan that the model is sure is much better. The guard tries it at once. */
+  private Selection predicted(Cell cell, Selection selection, String basis) {
+    Catalog catalog = selection.catalog();
+    Beliefs beliefs = beliefs(cell);
+    double current =
+        cell.cost(catalog, beliefs.likeliest(), selection.plan().choices()).costMicros();
+    Selection unchanged = selection.expecting(Forecast.guess(current));
+    if (current < Forecast.LEAST_BUDGET_MICROS / 2) {
+      return unchanged;
+    }
+    Choices best = cell.choose(catalog, beliefs.cautious());
+    if (best.costMicros() * UNTRIED_MARGIN > current) {
+      return unchanged;
+    }
+    Choices likely = cell.cost(catalog, beliefs.likeliest(), best);
+    String reason =
+        String.format(Locale.ROOT, "%s %.2g of the work", basis, likely.costMicros() / current);
+    return selection.running(cell.prepare(likely), Forecast.guess(likely.costMicros()), reason);
+  }
+
+  private Selection recost(Cell cell, Selection old, Catalog catalog) {
+    Choices fresh = cell.choose(catalog, Estimates.CATALOG);
+    Estimates likeliest = beliefs(cell).likeliest();
+    Choices current = cell.cost(catalog, likeliest, old.plan().choices());
+    Choices oldBaseline = cell.cost(catalog, Estimates.CATALOG, old.baseline().choices());
+    boolean sameBaseline = fresh.id() == oldBaseline.id();
+    if (sameBaseline
+        && !moved(old.baseline().choices(), fresh)
+        && !moved(old.plan().choices(), current)) {
+      return new Selection(
+          catalog,
+          old.baseline(),
+          old.plan(),
+          old.reserve(),
+          old.pinned(),
+          old.forecast(),
+          old.reason(),
+          old.era());
+    }
+    Selection next =
+        Selection.ofBaseline(
+            catalog,
+            cell.prepare(fresh),
+            "the data changed, and no better plan is known",
+            old.era() + 1);
+    if (old.pinned()) {
+      return decided(cell, next);
+    }
+    if (old.isLearned()
+        && current.costMicros() < cell.cost(catalog, likeliest, fresh).costMicros()) {
+      next =
+          next.running(cell.prepare(current), Forecast.guess(current.costMicros()), old.reason());
+    }
+    return predicted(cell, next, "the data changed, and its new counts predict");
+  }
+
+  private static boolean moved(Choices before, Choices after) {
+    Iterator<Choices.Move> now = after.blocks().stream().flatMap(List::stream).iterator();
+    return before.blocks().stream()
+        .flatMap(List::stream)
+        .anyMatch(move -> differ(move.catalogFanOut(), now.next().catalogFanOut()));
+  }
+
+  private static boolean differ(double one, double other) {
+    return one > other * MOVED_FACTOR || other > one * MOVED_FACTOR;
+  }
+}

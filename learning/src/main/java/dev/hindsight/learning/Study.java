@@ -1,0 +1,94 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.learning.history.ClassHistory;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Choices;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** What the learning thread knows of a cell, and where its search and its lease stand. */
+final class Study {
+  private static final int PANEL_SIZE = 12;
+  private static final int PANEL_WINDOW_RUNS = 96;
+  private static final int MAX_PANEL_BYTES = 16 << 10;
+  private static final int MAX_VERDICTS = 48;
+
+  /** A query that was answered lately, and the work that a plan needed for it. */
+  record Recent(Query query, String plan, double micros) {}
+
+  ClassHistory history = new ClassHistory();
+  final List<Recent> panel = new ArrayList<>();
+  final Lease lease = new Lease();
+
+  /** Why each plan that lost a trial lost it, by its id. */
+  final LinkedHashMap<Long, String> verdicts = new LinkedHashMap<>();
+
+  /** The runs that finished in the last trial. */
+  List<Recent> measured = List.of();
+
+  /** A plan that rescued a run. It is tried first. */
+  @Nullable Choices suggestion;
+
+  int era;
+  long queries;
+  long queriesOfThisPlan;
+  long lastSeenNanos;
+  boolean onTrial;
+
+  /** Searches in a row that found nothing better. */
+  int misses;
+
+  double microsSinceSearch;
+  double lastSearchMicros;
+
+  /** Keeps a fair sample of recent queries; this one stands for {@code runs} of them. */
+  void offer(Recent recent, long runs, long recentRuns) {
+    if (Arrays.stream(recent.query().parameters()).mapToInt(term -> term.bytes().length + 32).sum()
+        > MAX_PANEL_BYTES) {
+      return;
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long window = Math.min(queries, Math.max(PANEL_WINDOW_RUNS, recentRuns));
+    if (panel.size() < PANEL_SIZE) {
+      panel.add(recent);
+    } else if (random.nextLong(Math.max(1, window)) < runs * PANEL_SIZE) {
+      panel.set(random.nextInt(PANEL_SIZE), recent);
+    }
+  }
+
+  List<Recent> shuffledPanel() {
+    List<Recent> copy = new ArrayList<>(panel);
+    Collections.shuffle(copy);
+    return copy;
+  }
+
+  /** Takes the last trial's figures for a plan that is now in use, to save running it again. */
+  void remeasure(String plan) {
+    for (Recent fresh : measured) {
+      panel.replaceAll(
+          old -> old.query() == fresh.query() && fresh.plan().equals(plan) ? fresh : old);
+    }
+  }
+
+  void reject(Choices plan, String verdict) {
+    verdicts.putLast(plan.id(), verdict);
+    if (verdicts.size() > MAX_VERDICTS) {
+      verdicts.pollFirstEntry();
+    }
+  }
+
+  /** Starts the search afresh, with no trust in what runs cost before. */
+  void restart() {
+    history.fade();
+    verdicts.clear();
+    panel.replaceAll(recent -> new Recent(recent.query(), "", recent.micros()));
+    misses = 0;
+    lastSearchMicros = 0;
+    queriesOfThisPlan = 0;
+  }
+}

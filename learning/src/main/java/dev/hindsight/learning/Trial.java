@@ -1,0 +1,137 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Shadow runs of a cell's recent queries on one snapshot. It runs in a fiber, and no user waits.
+ */
+final class Trial {
+  private static final long RUN_DEADLINE_MILLIS = 10_000;
+  private static final double ROUT_FACTOR = 3;
+  private static final double LEAST_CUT_OFF_MICROS = 200;
+
+  record Run(RunStats stats, long nanos) {
+    double micros() {
+      return stats.work().micros();
+    }
+  }
+
+  private final QueryEngine engine;
+  private final Cell cell;
+  private final Catalog snapshot;
+  private final List<Sample> samples = new ArrayList<>();
+  private final List<Study.Recent> measured = new ArrayList<>();
+  private double spentMicros;
+
+  Trial(QueryEngine engine, Cell cell, Catalog snapshot) {
+    this.engine = engine;
+    this.cell = cell;
+    this.snapshot = snapshot;
+  }
+
+  /**
+   * Runs the challenger until it has won or lost. Work does not depend on the moment, so the
+   * incumbent runs only where a user's query has not already shown what it needs.
+   */
+  Contest challenge(PreparedPlan challenger, Selection selection, List<Study.Recent> panel) {
+    PreparedPlan incumbent = selection.plan();
+    Contest contest =
+        new Contest(panel.stream().mapToDouble(Study.Recent::micros).average().orElse(0));
+    for (Study.Recent recent : panel) {
+      double needed =
+          recent.plan().equals(incumbent.id())
+              ? recent.micros()
+              : run(incumbent, recent, Math.max(recent.micros(), selection.forecast().budget()))
+                  .micros();
+      Run run = run(challenger, recent, contest.cutOff(needed));
+      contest.add(
+          run.stats().finished()
+              ? run.micros()
+              : 2 * Math.max(run.micros(), contest.cutOff(needed)),
+          needed);
+      if (!run.stats().finished() || contest.isWon() || contest.isHopeless()) {
+        break;
+      }
+    }
+    return contest;
+  }
+
+  /** Times a learned plan against the baseline. Pairs that met a stalled replica do not count. */
+  Duel duel(PreparedPlan learned, Selection selection, List<Study.Recent> panel) {
+    Duel duel = new Duel();
+    for (int turn = 0;
+        turn < Duel.MAX_PAIRS + 3 && duel.verdict() == Duel.Verdict.UNDECIDED;
+        turn++) {
+      Study.Recent recent = panel.get(turn % panel.size());
+      double limit = Math.max(ROUT_FACTOR * recent.micros(), selection.forecast().budget());
+      // Who goes first alternates, because the second finds the caches warm.
+      Run early = turn % 2 == 0 ? null : run(selection.baseline(), recent, rout(recent.micros()));
+      Run ours = run(learned, recent, limit);
+      double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
+      Run theirs =
+          early != null && (early.stats().finished() || early.micros() >= cutOff)
+              ? early
+              : run(selection.baseline(), recent, cutOff);
+      for (int retry = 0;
+          retry < 2
+              && ours.stats().finished()
+              && !theirs.stats().finished()
+              && theirs.nanos() < ours.nanos();
+          retry++) {
+        theirs = run(selection.baseline(), recent, rout(theirs.micros()));
+      }
+      score(duel, ours, theirs);
+    }
+    return duel;
+  }
+
+  Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros) {
+    Query query = recent.query().replay(snapshot, Deadline.afterMillis(RUN_DEADLINE_MILLIS));
+    long start = System.nanoTime();
+    RunStats stats = engine.run(query, plan, cutOffMicros, ResultSink.DISCARD);
+    Run run = new Run(stats, System.nanoTime() - start);
+    spentMicros += run.micros();
+    samples.add(Fold.whole(Sample.Kind.TRIAL, cell, plan, query, stats, run.nanos()));
+    if (stats.finished()) {
+      measured.add(new Study.Recent(recent.query(), plan.id(), run.micros()));
+    }
+    return run;
+  }
+
+  List<Sample> samples() {
+    return samples;
+  }
+
+  /** What each run that finished needed. */
+  List<Study.Recent> measured() {
+    return measured;
+  }
+
+  double spentMicros() {
+    return spentMicros;
+  }
+
+  private static void score(Duel duel, Run ours, Run theirs) {
+    if (ours.stats().disturbed() || theirs.stats().disturbed()) {
+      return;
+    }
+    if (theirs.stats().finished()) {
+      duel.add(ours.stats().finished() ? ours.nanos() : Long.MAX_VALUE, theirs.nanos());
+    } else if (ours.stats().finished() && theirs.nanos() >= ours.nanos()) {
+      duel.addRout();
+    }
+  }
+
+  private static double rout(double micros) {
+    return ROUT_FACTOR * micros + LEAST_CUT_OFF_MICROS;
+  }
+}

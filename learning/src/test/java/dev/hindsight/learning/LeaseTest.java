@@ -1,0 +1,51 @@
+package dev.hindsight.learning;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private static final long SECOND = 1_000_000_000L;
+
+  @Test
+  void withNoTrialALeaseUnderTrafficLapsesAtTheEndOfItsTerm() {
+    Lease lease = new Lease();
+    lease.renew(0);
+    long now = 0;
+    while (!lease.hasLapsed(now)) {
+      now += SECOND;
+      lease.onTraffic(now, 1);
+    }
+    assertEquals(Lease.TERM_NANOS, now);
+  }
+
+  @Test
+  void aRenewalFromTheOwnerSparesTheNextGatewayItsTrial() {
+    Lease owner = new Lease();
+    Lease other = new Lease();
+    owner.renew(0);
+    other.renew(0);
+
+    assertTrue(owner.onTraffic(13 * SECOND, 0));
+    assertFalse(other.onTraffic(13 * SECOND, 0.5));
+    other.renew(14 * SECOND);
+
+    assertFalse(other.onTraffic(20 * SECOND, 0.5));
+  }
+
+  @Test
+  void aDormantPlanIsTriedOnItsNextQueryAndLapsesIfItCannotBe() {
+    Lease lease = new Lease();
+    lease.renew(0);
+    long later = 3600 * SECOND;
+
+    assertTrue(lease.onTraffic(later, 1));
+    assertFalse(lease.hasLapsed(later));
+    lease.postpone(later);
+
+    assertFalse(lease.onTraffic(later, 1));
+    assertTrue(lease.hasLapsed(later + Lease.GRACE_NANOS));
+  }
+}
