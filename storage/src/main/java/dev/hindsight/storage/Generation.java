@@ -25,7 +25,7 @@ final class Generation {
     this.sealed = sealed;
     this.delta = delta;
     published = delta.commits();
-    deltaLink = new Link(sealed, delta.at(Long.MAX_VALUE, published), delta.termCapacity());
+    deltaLink = Link.of(sealed, delta.at(Long.MAX_VALUE, published), delta.termCapacity());
     forEachSegment(Segment::retain);
   }
 

@@ -1,8 +1,8 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,27 +29,62 @@ final class Link {
 
   private int linked;
 
+  private Link(int base, int capacity, int[] ids, int termCount) {
+    this.base = base;
+    this.capacity = capacity;
+    this.ids = ids;
+    int most = base == 0 ? 0 : capacity - termCount;
+    for (int ordinal = 1; base != 0 && ordinal <= termCount; ordinal++) {
+      most += ids[ordinal] <= base ? 1 : 0;
+    }
+    shared = new int[2 * Integer.highestOneBit(most + most / 2 + 1)];
+    filter = new long[Math.max(1, shared.length / SLOTS_PER_FILTER_WORD)];
+    index(termCount);
+  }
+
   /**
    * @param capacity the most terms that the layer will ever have
    */
-  Link(Stack below, Layer layer, int capacity) {
-    this.base = below.idCount();
-    this.capacity = capacity;
-    if ((long) base + capacity >= Integer.MAX_VALUE) {
-      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "a shard has over 2 billion terms");
+  static Link of(Stack below, Layer layer, int capacity) {
+    int base = below.idCount();
+    int[] ids = new int[base == 0 ? 0 : capacity + 1];
+    if (base != 0) {
+      resolve(below, layer, 0, ids);
     }
-    ids = new int[base == 0 ? 0 : capacity + 1];
-    int most = base == 0 ? 0 : resolve(below, layer) + capacity - layer.termCount();
-    shared = new int[2 * Integer.highestOneBit(most + most / 2 + 1)];
-    filter = new long[Math.max(1, shared.length / SLOTS_PER_FILTER_WORD)];
-    index(layer);
+    return new Link(base, capacity, ids, layer.termCount());
+  }
+
+  /**
+   * Links segments that go on a stack that is not empty, by merging their dictionaries. Linking one
+   * after another would look each term up in all the earlier ones.
+   */
+  static List<Link> of(Stack below, List<Segment> segments) {
+    int[] bases = new int[segments.size() + 1];
+    int[][] ids = new int[segments.size()][];
+    bases[0] = below.idCount();
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = new int[segments.get(i).termCount() + 1];
+      bases[i + 1] = Math.addExact(bases[i], segments.get(i).termCount());
+    }
+    Slice scratch = new Slice();
+    int id = 0;
+    for (TermUnion union = new TermUnion(segments); union.advance(); ) {
+      if (union.isNew) {
+        id = below.find(union.term.array(), 0, union.term.length(), scratch);
+        id = id == 0 ? bases[union.segment] + union.ordinal : id;
+      }
+      ids[union.segment][union.ordinal] = id;
+    }
+    return IntStream.range(0, ids.length)
+        .mapToObj(i -> new Link(bases[i], ids[i].length - 1, ids[i], ids[i].length - 1))
+        .toList();
   }
 
   /** Takes in the terms that a delta has gained. */
   void extend(Stack below, Layer layer) {
     if (base != 0) {
-      resolve(below, layer);
-      index(layer);
+      resolve(below, layer, linked, ids);
+      index(layer.termCount());
     }
   }
 
@@ -87,21 +122,18 @@ final class Link {
     }
   }
 
-  private int resolve(Stack below, Layer layer) {
+  private static void resolve(Stack below, Layer layer, int done, int[] ids) {
     Slice term = new Slice();
     Slice scratch = new Slice();
-    int found = 0;
-    for (int ordinal = linked + 1; ordinal <= layer.termCount(); ordinal++) {
+    for (int ordinal = done + 1; ordinal <= layer.termCount(); ordinal++) {
       layer.read(ordinal, term);
       int id = below.find(term.array(), term.offset(), term.length(), scratch);
-      ids[ordinal] = id == 0 ? base + ordinal : id;
-      found += id == 0 ? 0 : 1;
+      ids[ordinal] = id == 0 ? Math.addExact(below.idCount(), ordinal) : id;
     }
-    return found;
   }
 
-  private void index(Layer layer) {
-    for (; base != 0 && linked < layer.termCount(); linked++) {
+  private void index(int termCount) {
+    for (; base != 0 && linked < termCount; linked++) {
       int id = ids[linked + 1];
       if (id <= base) {
         int bucket = firstBucket(id);

@@ -1,15 +1,11 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -24,15 +20,14 @@ final class Merge implements SegmentWriter.Content {
     void visit(Source source) throws IOException;
   }
 
-  /** One input, positioned first on a term and later on a row. */
+  /** One input, and the row that it is on. */
   private final class Source {
     final Segment segment;
     final int level;
     final int[] merged;
     final SegmentRows rows;
-    final Slice term = new Slice();
+
     final BitSet clearedGraphs = new BitSet();
-    int ordinal;
     long predicateAndKey;
     long valueAndGraph;
 
@@ -46,17 +41,10 @@ final class Merge implements SegmentWriter.Content {
       }
     }
 
-    boolean nextTerm() {
-      if (++ordinal > segment.termCount()) {
-        return false;
-      }
-      segment.read(ordinal, term);
-      return true;
-    }
-
     boolean nextRow(boolean backward) {
       while (rows.advance()) {
-        if (!clearedGraphs.get(rows.graph) && keptSubjects.get(merged[rows.subject])) {
+        if (!clearedGraphs.get(rows.graph)
+            && (droppedSubjects.isEmpty() || !droppedSubjects.get(merged[rows.subject]))) {
           predicateAndKey = pair(rows.predicate, backward ? rows.object : rows.subject);
           valueAndGraph = pair(backward ? rows.subject : rows.object, rows.graph);
           return true;
@@ -75,7 +63,7 @@ final class Merge implements SegmentWriter.Content {
   private final int to;
   private final Runnable checkCancelled;
   private final List<Source> sources;
-  private final BitSet keptSubjects = new BitSet();
+  private final BitSet droppedSubjects = new BitSet();
   private final BitSet usedTerms = new BitSet();
   private final List<Segment.Graph> graphs = new ArrayList<>();
 
@@ -86,8 +74,7 @@ final class Merge implements SegmentWriter.Content {
   private final int[] unionGraphs;
 
   private int unionSize;
-  private long lastPredicateAndKey;
-  private long lastValueAndGraph;
+  private int steps;
   private boolean hasDeletions;
 
   /**
@@ -128,17 +115,26 @@ final class Merge implements SegmentWriter.Content {
     unionGraphs = Arrays.copyOf(allGraphs, kept);
   }
 
-  private void unite(LongPredicate subjects) throws IOException {
-    Slice last = new Slice();
-    forEachTerm(
-        source -> {
-          Slice term = source.term;
-          if (compare(last, term) != 0) {
-            System.arraycopy(term.array(), 0, last.reserve(term.length()), 0, term.length());
-            keptSubjects.set(++unionSize, subjects.test(term.hash()));
-          }
-          source.merged[source.ordinal] = unionSize;
-        });
+  private void unite(LongPredicate subjects) {
+    for (TermUnion union = union(); union.advance(); step()) {
+      if (union.isNew) {
+        unionSize++;
+        if (!subjects.test(union.term.hash())) {
+          droppedSubjects.set(unionSize);
+        }
+      }
+      sources.get(union.segment).merged[union.ordinal] = unionSize;
+    }
+  }
+
+  private TermUnion union() {
+    return new TermUnion(sources.stream().map(source -> source.segment).toList());
+  }
+
+  private void step() {
+    if (steps++ % STEPS_PER_CHECK == 0) {
+      checkCancelled.run();
+    }
   }
 
   /** Also counts the rows of each graph. */
@@ -187,14 +183,11 @@ final class Merge implements SegmentWriter.Content {
 
   @Override
   public void writeTerms(Dictionary.Writer terms) throws IOException {
-    int[] written = {0};
-    forEachTerm(
-        source -> {
-          if (ordinals[source.merged[source.ordinal]] > written[0]) {
-            written[0]++;
-            terms.add(source.term, source.term.hash());
-          }
-        });
+    for (TermUnion union = union(); union.advance(); step()) {
+      if (union.isNew && usedTerms.get(sources.get(union.segment).merged[union.ordinal])) {
+        terms.add(union.term, union.term.hash());
+      }
+    }
   }
 
   @Override
@@ -203,40 +196,35 @@ final class Merge implements SegmentWriter.Content {
         backward,
         source ->
             rows.add(
-                ordinals[(int) (source.predicateAndKey >>> Integer.SIZE)],
-                ordinals[(int) source.predicateAndKey],
-                ordinals[(int) (source.valueAndGraph >>> Integer.SIZE)],
+                ordinal(source.predicateAndKey >>> Integer.SIZE),
+                ordinal(source.predicateAndKey),
+                ordinal(source.valueAndGraph >>> Integer.SIZE),
                 Arrays.binarySearch(unionGraphs, (int) source.valueAndGraph) << 1
                     | (source.rows.deleted ? 1 : 0)));
   }
 
-  private static int compare(Slice left, Slice right) {
-    return Arrays.compareUnsigned(left.array(), 0, left.length(), right.array(), 0, right.length());
-  }
-
-  /** Visits the terms of all sources in order, with repeats. */
-  private void forEachTerm(Visitor visitor) throws IOException {
-    sources.forEach(source -> source.ordinal = 0);
-    interleave((left, right) -> compare(left.term, right.term), Source::nextTerm, visitor);
+  /** Spares a cache miss for each row when no term was left out. */
+  private int ordinal(long unionOrdinal) {
+    return ordinals[unionSize] == unionSize ? (int) unionOrdinal : ordinals[(int) unionOrdinal];
   }
 
   /** Visits the rows that survive, in order. */
   private void forEachRow(boolean backward, Visitor visitor) throws IOException {
     sources.forEach(source -> source.rows.seek(backward, 0, 0, 0));
-    lastPredicateAndKey = 0;
-    interleave(
-        Merge::newestFirst,
-        source -> source.nextRow(backward),
-        source -> {
-          if (source.predicateAndKey != lastPredicateAndKey
-              || source.valueAndGraph != lastValueAndGraph) {
-            lastPredicateAndKey = source.predicateAndKey;
-            lastValueAndGraph = source.valueAndGraph;
-            if (!source.rows.deleted || stack.holdsBelow(from, source.level, source.rows)) {
-              visitor.visit(source);
-            }
-          }
-        });
+    Interleaving<Source> rows =
+        new Interleaving<>(sources, Merge::newestFirst, source -> source.nextRow(backward));
+    long predicateAndKey = 0;
+    long valueAndGraph = 0;
+    for (Source source = rows.next(); source != null; source = rows.next()) {
+      step();
+      if (source.predicateAndKey != predicateAndKey || source.valueAndGraph != valueAndGraph) {
+        predicateAndKey = source.predicateAndKey;
+        valueAndGraph = source.valueAndGraph;
+        if (!source.rows.deleted || stack.holdsBelow(from, source.level, source.rows)) {
+          visitor.visit(source);
+        }
+      }
+    }
   }
 
   private static int newestFirst(Source left, Source right) {
@@ -246,24 +234,5 @@ final class Merge implements SegmentWriter.Content {
     return left.valueAndGraph != right.valueAndGraph
         ? Long.compare(left.valueAndGraph, right.valueAndGraph)
         : Integer.compare(right.level, left.level);
-  }
-
-  private void interleave(Comparator<Source> order, Predicate<Source> advance, Visitor visitor)
-      throws IOException {
-    PriorityQueue<Source> waiting = new PriorityQueue<>(order);
-    sources.stream().filter(advance).forEach(waiting::add);
-    Source source = waiting.poll();
-    for (int steps = 0; source != null; steps++) {
-      if (steps % STEPS_PER_CHECK == 0) {
-        checkCancelled.run();
-      }
-      visitor.visit(source);
-      if (!advance.test(source)) {
-        source = waiting.poll();
-      } else if (!waiting.isEmpty() && order.compare(source, waiting.element()) > 0) {
-        waiting.add(source);
-        source = waiting.poll();
-      }
-    }
   }
 }

@@ -24,6 +24,11 @@ final class SortedQuads implements SegmentWriter.Content {
   private final TermTable terms;
   private final boolean hasDeletions;
   private final int[] idsByOrdinal;
+  private final int[] ordinals;
+
+  /** By ordinal, the order in which they are read. */
+  private final long[] hashes;
+
   private final List<Segment.Graph> graphs = new ArrayList<>();
   private final List<Run> runs = new ArrayList<>();
   private final long[] rows;
@@ -33,13 +38,15 @@ final class SortedQuads implements SegmentWriter.Content {
     terms = buffer.terms;
     hasDeletions = buffer.hasDeletions;
     idsByOrdinal = TermOrder.of(terms);
-    int[] ordinals = new int[idsByOrdinal.length];
+    ordinals = new int[idsByOrdinal.length];
+    hashes = new long[ordinals.length];
     for (int ordinal = 1; ordinal < ordinals.length; ordinal++) {
       ordinals[idsByOrdinal[ordinal]] = ordinal;
+      hashes[ordinal] = terms.hash(idsByOrdinal[ordinal]);
     }
     int[] graphOrdinals = buffer.graphs.stream().map(id -> ordinals[id]).sorted().toArray();
     rows = new long[buffer.size];
-    int[] ends = groupByPredicate(buffer, ordinals, graphOrdinals);
+    int[] ends = groupByPredicate(buffer, graphOrdinals);
     long[] graphRows = new long[graphOrdinals.length];
     for (int predicate = 1; predicate < ordinals.length; predicate++) {
       if (ends[predicate] > ends[predicate - 1]) {
@@ -53,7 +60,7 @@ final class SortedQuads implements SegmentWriter.Content {
   }
 
   /** A counting sort. Returns where each predicate's rows end. */
-  private int[] groupByPredicate(QuadBuffer buffer, int[] ordinals, int[] graphOrdinals) {
+  private int[] groupByPredicate(QuadBuffer buffer, int[] graphOrdinals) {
     int[] next = new int[ordinals.length + 1];
     int[] source = buffer.rows;
     for (int at = 0; at < 4 * buffer.size; at += 4) {
@@ -131,7 +138,7 @@ final class SortedQuads implements SegmentWriter.Content {
     Slice term = new Slice();
     for (int ordinal = 1; ordinal < idsByOrdinal.length; ordinal++) {
       terms.read(idsByOrdinal[ordinal], term);
-      writer.add(term, terms.hash(idsByOrdinal[ordinal]));
+      writer.add(term, hashes[ordinal]);
     }
   }
 
@@ -151,7 +158,7 @@ final class SortedQuads implements SegmentWriter.Content {
     Slice term = new Slice();
     for (int id = 1; id < namespaces.length; id++) {
       terms.read(id, term);
-      namespaces[id] = term.namespace();
+      namespaces[ordinals[id]] = term.namespace();
     }
     List<Degrees> subjects = runs.stream().map(run -> degrees(run, namespaces)).toList();
     Path file = SegmentWriter.write(directory, this);
@@ -181,8 +188,8 @@ final class SortedQuads implements SegmentWriter.Content {
     int start = run.from;
     for (int i = start + 1; i <= run.to; i++) {
       if (i == run.to || key(rows[i]) != key(rows[start])) {
-        int id = idsByOrdinal[key(rows[start])];
-        degrees.add(terms.hash(id), namespaces[id], triples(start, i));
+        int key = key(rows[start]);
+        degrees.add(hashes[key], namespaces[key], triples(start, i));
         start = i;
       }
     }

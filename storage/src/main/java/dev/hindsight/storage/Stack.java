@@ -24,9 +24,22 @@ final class Stack {
     return taller;
   }
 
-  /** Takes time in proportion to the layer's terms. */
-  Stack plus(Layer layer) {
-    return plus(layer, new Link(this, layer, layer.termCount()));
+  /** Takes time in proportion to the new layers' terms. */
+  Stack plus(List<Layer> more) {
+    Stack stack = this;
+    while (stack.layers.length < layers.length + more.size()) {
+      List<Layer> rest = more.subList(stack.layers.length - layers.length, more.size());
+      List<Segment> run =
+          rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
+      List<Link> added =
+          run.isEmpty() || stack.layers.length == 0
+              ? List.of(Link.of(stack, rest.getFirst(), rest.getFirst().termCount()))
+              : Link.of(stack, run);
+      for (int i = 0; i < added.size(); i++) {
+        stack = stack.plus(rest.get(i), added.get(i));
+      }
+    }
+    return stack;
   }
 
   /** A stack of other layers, which keeps the links of those that it starts with too. */
@@ -35,11 +48,7 @@ final class Stack {
     while (same < Math.min(layers.length, wanted.size()) && layers[same] == wanted.get(same)) {
       same++;
     }
-    Stack stack = resized(same);
-    for (Layer layer : wanted.subList(same, wanted.size())) {
-      stack = stack.plus(layer);
-    }
-    return stack;
+    return resized(same).plus(wanted.subList(same, wanted.size()));
   }
 
   private Stack resized(int size) {

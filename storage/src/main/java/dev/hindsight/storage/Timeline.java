@@ -129,11 +129,9 @@ final class Timeline {
     Generation current = current();
     Stack sealed = current.sealed;
     if (current.delta.size() > 0) {
-      sealed = sealed.plus(current.delta.at(Long.MAX_VALUE, current.delta.commits()));
+      sealed = sealed.plus(List.of(current.delta.at(Long.MAX_VALUE, current.delta.commits())));
     }
-    for (Layer layer : more) {
-      sealed = sealed.plus(layer);
-    }
+    sealed = sealed.plus(more);
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
     Generation next = new Generation(version, sealed, new Delta(capacity));
