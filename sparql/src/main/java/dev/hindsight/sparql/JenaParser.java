@@ -43,7 +43,7 @@ final class JenaParser extends SPARQLParser11 {
   static Query parse(String text, String base) {
     JenaParser parser = new JenaParser(text);
     try {
-      Query query = new Query();
+      Query query = new RepeatableNames();
       query.setSyntax(Syntax.syntaxSPARQL_11);
       query.setStrict(true);
       query.setBase(IRIx.create(base));
@@ -61,7 +61,7 @@ final class JenaParser extends SPARQLParser11 {
       throw failure.getLine() > 0
           ? syntaxError(failure.getLine(), failure.getColumn(), cause)
           : syntaxError(parser.token.endLine, parser.token.endColumn, cause);
-    } catch (JenaException failure) {
+    } catch (JenaException | IllegalArgumentException failure) {
       throw syntaxError(parser.token.endLine, parser.token.endColumn, failure.getMessage());
     }
   }
@@ -105,6 +105,16 @@ final class JenaParser extends SPARQLParser11 {
     };
   }
 
+  /** Jena would refuse a graph that FROM NAMED lists twice. */
+  private static final class RepeatableNames extends Query {
+    @Override
+    public void addNamedGraphURI(String iri) {
+      if (!usesNamedGraphURI(iri)) {
+        super.addNamedGraphURI(iri);
+      }
+    }
+  }
+
   private static final class DepthLimitedTokens extends SPARQLParser11TokenManager {
     private int depth;
 
@@ -121,6 +131,12 @@ final class JenaParser extends SPARQLParser11 {
     @Override
     public Token getNextToken() {
       Token token = read();
+      if (token.image.equals("<-")) {
+        // Jena has a token "<-" that SPARQL lacks, and would refuse ?x<-1.
+        input_stream.backup(1);
+        token.kind = LT;
+        token.image = "<";
+      }
       switch (token.kind) {
         case LPAREN, LBRACE, LBRACKET -> depth++;
         case RPAREN, RBRACE, RBRACKET -> depth--;

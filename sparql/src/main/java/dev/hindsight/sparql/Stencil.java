@@ -72,7 +72,7 @@ final class Stencil {
         marked.form(),
         marked.variables(),
         List.copyOf(template),
-        List.copyOf(described),
+        described.isEmpty() ? List.of() : described.stream().distinct().toList(),
         marked.dataset());
   }
 

@@ -1,0 +1,336 @@
+package dev.hindsight.conformance.differential;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/**
+ * Draws queries from the grammar whose answers the specification fixes: a LIMIT follows a total
+ * order, GROUP_CONCAT is only measured, and EXISTS never assigns a variable of the outer query.
+ */
+final class RandomQuery {
+  /** The dataset clause is apart, since the judges are given their dataset ready-made. */
+  record Drawn(String head, String from, String body, boolean ordered) {
+    String text() {
+      return "PREFIX : <urn:x:> " + head + from + body;
+    }
+
+    String withoutDataset() {
+      return "PREFIX : <urn:x:> " + head + body;
+    }
+  }
+
+  private static final String XSD = "<" + TermKind.XSD;
+
+  private final Random random;
+  private final World world;
+  private int assigned;
+  private int budget;
+  private boolean inExists;
+
+  /** The variables that the group being written has in scope so far. */
+  private List<String> scope = new ArrayList<>();
+
+  RandomQuery(Random random, World world) {
+    this.random = random;
+    this.world = world;
+  }
+
+  Drawn draw() {
+    budget = 1 + random.nextInt(9);
+    StringBuilder from = new StringBuilder();
+    for (int i = oneIn(8) ? 1 + random.nextInt(4) : 0; i > 0; i--) {
+      from.append(oneIn(3) ? " FROM NAMED " : " FROM ").append(graph());
+    }
+    if (oneIn(25)) {
+      return new Drawn("ASK", from.toString(), " " + group(), false);
+    }
+    String[] select = select().split(" WHERE", 2);
+    boolean ordered = select[1].endsWith(" #ordered\n");
+    return new Drawn(select[0], from.toString(), select[1], ordered);
+  }
+
+  private String select() {
+    List<String> outer = scope;
+    scope = new ArrayList<>();
+    String where = " WHERE " + group();
+    List<String> projected = new ArrayList<>();
+    StringBuilder head = new StringBuilder(oneIn(4) ? "SELECT DISTINCT" : "SELECT");
+    if (oneIn(4)) {
+      where += grouping(head, projected);
+    } else {
+      boolean all = oneIn(2);
+      scope.stream().distinct().filter(_ -> all || !oneIn(3)).forEach(projected::add);
+      if (projected.isEmpty()) {
+        projected.add(variable());
+      }
+      projected.forEach(name -> head.append(' ').append(name));
+      if (oneIn(6)) {
+        head.append(assignment(expression(2, false), projected));
+      }
+    }
+    String values = oneIn(12) ? " " + values() : "";
+    scope = outer;
+    scope.addAll(projected);
+    return head + where + (oneIn(4) ? window(projected, values) : values);
+  }
+
+  private String grouping(StringBuilder head, List<String> projected) {
+    StringBuilder keys = new StringBuilder();
+    for (int i = random.nextInt(3); i > 0; i--) {
+      String key = known();
+      if (oneIn(6)) {
+        keys.append(assignment(expression(1, false), projected));
+      } else if (!projected.contains(key)) {
+        projected.add(key);
+        keys.append(' ').append(key);
+      }
+    }
+    projected.forEach(name -> head.append(' ').append(name));
+    for (int i = 1 + random.nextInt(2); i > 0; i--) {
+      head.append(assignment(aggregate(), projected));
+    }
+    return (keys.isEmpty() ? "" : " GROUP BY" + keys)
+        + (oneIn(4)
+            ? " HAVING(" + aggregate() + pick(" > ", " <= ") + random.nextInt(3) + ")"
+            : "");
+  }
+
+  private String aggregate() {
+    String distinct = oneIn(3) ? "DISTINCT " : "";
+    String argument = oneIn(5) ? expression(1, false) : known();
+    // Engines differ on errors inside an aggregate, so a plain world has none.
+    String safe = world.isPlain() ? "COALESCE(" + argument + " + 0, 0)" : argument;
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> "COUNT(" + distinct + "*)";
+      case 2, 3 -> "COUNT(" + distinct + argument + ")";
+      case 4 -> pick("SUM(", world.isPlain() ? "SUM(" : "AVG(") + distinct + safe + ")";
+      case 5 -> pick("MIN(", "MAX(") + distinct + safe + ")";
+      default ->
+          "STRLEN(GROUP_CONCAT("
+              + (world.isPlain() ? "" : distinct)
+              + "STR("
+              + safe
+              + "); separator='--'))";
+    };
+  }
+
+  private String assignment(String value, List<String> names) {
+    names.add("?z" + assigned++);
+    return " (" + value + " AS " + names.getLast() + ")";
+  }
+
+  private String window(List<String> projected, String values) {
+    List<String> keys = new ArrayList<>(projected);
+    Collections.shuffle(keys, random);
+    StringBuilder order = new StringBuilder(" ORDER BY");
+    for (String key : keys) {
+      // Only in a plain world are all values of one kind, and ordered alike by every engine.
+      String value = world.isPlain() ? "COALESCE(STR(" + key + "), '')" : key;
+      order.append(pick(" ASC(", " DESC(")).append(value).append(") ");
+      if (world.isPlain()) {
+        continue;
+      }
+      order.append(
+          "(COALESCE(STR(%s), '')) (COALESCE(STR(DATATYPE(%s)), '')) (BOUND(%s))"
+              .replace("%s", key));
+    }
+    return order
+        + (oneIn(4) ? "" : " LIMIT " + random.nextInt(6))
+        + (oneIn(3) ? " OFFSET " + random.nextInt(3) : "")
+        + values
+        + " #ordered\n";
+  }
+
+  private String group() {
+    StringBuilder text = new StringBuilder("{");
+    for (int i = oneIn(30) ? 0 : 1 + random.nextInt(4); i > 0; i--) {
+      text.append(' ').append(element(text.length() == 1));
+      if (budget <= 0) {
+        break;
+      }
+    }
+    return text.append(" }").toString();
+  }
+
+  private String element(boolean first) {
+    int choice = (--budget < 0 || (first && !oneIn(3))) ? random.nextInt(10) : random.nextInt(26);
+    return switch (choice) {
+      case 9, 10 -> subject() + " " + path(2) + " " + object() + " .";
+      case 11, 12, 13 -> (world.isPlain() && scope.isEmpty()) ? triple() : "OPTIONAL " + group();
+      case 14, 15 -> group() + " UNION " + group() + (oneIn(4) ? " UNION " + group() : "");
+      case 16, 17 -> "FILTER(" + condition(2, true) + ")";
+      case 18 -> "FILTER " + exists();
+      case 19 -> group();
+      case 20 ->
+          "GRAPH " + (oneIn(2) ? graph() : bind(oneIn(8) ? variable() : "?g")) + " " + group();
+      case 21 -> inExists ? triple() : "MINUS " + hidden();
+      case 22 -> inExists ? triple() : values();
+      case 23 -> inExists ? triple() : "{ " + select() + " }";
+      case 24 -> {
+        String value = expression(2, true);
+        String name = variable();
+        boolean free = !inExists && !scope.contains(name) && oneIn(2);
+        yield "BIND(" + value + " AS " + bind(free ? name : "?z" + assigned++) + ")";
+      }
+      default -> triple();
+    };
+  }
+
+  /** A group whose variables do not come into scope. */
+  private String hidden() {
+    List<String> outer = scope;
+    scope = new ArrayList<>(outer);
+    String text = group();
+    scope = outer;
+    return text;
+  }
+
+  private String exists() {
+    boolean outer = inExists;
+    inExists = true;
+    String text = pick("EXISTS ", "NOT EXISTS ") + hidden();
+    inExists = outer;
+    return text;
+  }
+
+  private String triple() {
+    String subject = oneIn(25) ? "[]" : subject();
+    return subject
+        + " "
+        + (oneIn(10) ? bind(pick("?p", "?p", "?q", "?a")) : predicate())
+        + " "
+        + object()
+        + " .";
+  }
+
+  private String path(int depth) {
+    return switch (depth == 0 ? 0 : random.nextInt(9)) {
+      case 0, 1 -> predicate();
+      case 2 -> "(" + path(depth - 1) + "/" + path(depth - 1) + ")";
+      case 3 -> "(" + path(depth - 1) + "|" + path(depth - 1) + ")";
+      case 4 -> "(^" + path(depth - 1) + ")";
+      case 5 ->
+          "(!("
+              + pick("", "^")
+              + predicate()
+              + pick("", "|" + predicate(), "|^" + predicate())
+              + "))";
+      default -> "(" + path(depth - 1) + pick("*", "+", "?") + ")";
+    };
+  }
+
+  private String values() {
+    List<String> names =
+        Stream.of(variable(), variable()).limit(1 + random.nextInt(2)).distinct().toList();
+    StringBuilder text = new StringBuilder("VALUES (" + String.join(" ", names) + ") {");
+    for (int row = oneIn(20) ? 17 + random.nextInt(4) : random.nextInt(4); row > 0; row--) {
+      text.append(" (");
+      names.forEach(name -> text.append(' ').append(oneIn(5) ? "UNDEF" : constant()));
+      text.append(')');
+    }
+    scope.addAll(names);
+    return text.append(" }").toString();
+  }
+
+  private String condition(int depth, boolean patterns) {
+    int next = Math.max(0, depth - 1);
+    return switch (random.nextInt(depth == 0 ? 5 : 13)) {
+      case 0, 1 -> "(" + known() + pick(" = ", " != ") + (oneIn(2) ? known() : constant()) + ")";
+      case 2 -> pick("BOUND(", "!BOUND(") + known() + ")";
+      case 3 -> pick("isIRI(", "isLiteral(", "isNumeric(", "!isBlank(") + known() + ")";
+      case 4 -> "sameTerm(" + known() + ", " + (oneIn(2) ? known() : constant()) + ")";
+      case 5, 6 ->
+          "(" + condition(next, patterns) + pick(" && ", " || ") + condition(next, patterns) + ")";
+      case 7 -> "!(" + condition(next, patterns) + ")";
+      case 8 -> "(" + expression(next, false) + pick(" < ", " >= ") + literal() + ")";
+      case 9 -> "(" + known() + pick(" IN (", " NOT IN (") + constant() + ", " + constant() + "))";
+      case 10 ->
+          pick("REGEX", "CONTAINS", "STRENDS")
+              + "(STR("
+              + known()
+              + "), "
+              + pick("'1'", "'0'")
+              + ")";
+      case 11 -> "(STR(" + known() + ") < STR(" + known() + "))";
+      default -> patterns ? exists() : condition(0, false);
+    };
+  }
+
+  private String expression(int depth, boolean patterns) {
+    int next = Math.max(0, depth - 1);
+    return switch (random.nextInt(depth == 0 ? 3 : world.isPlain() ? 7 : 10)) {
+      case 0, 1 -> known();
+      case 2 -> constant();
+      case 3 -> "(" + expression(next, false) + pick(" + ", " - ", " * ") + literal() + ")";
+      case 4 -> "COALESCE(" + expression(next, patterns) + ", " + expression(next, false) + ")";
+      case 5 ->
+          "IF("
+              + condition(next, patterns)
+              + ", "
+              + expression(next, false)
+              + ", "
+              + constant()
+              + ")";
+      case 6 -> "STRLEN(STR(" + expression(next, false) + "))";
+      case 7 -> pick("STR(", "LANG(", "DATATYPE(", "UCASE(", "ABS(", "YEAR(") + known() + ")";
+      case 8 -> XSD + pick("integer>(", "double>(", "boolean>(") + known() + ")";
+      default -> condition(next, patterns);
+    };
+  }
+
+  private String subject() {
+    return oneIn(5) ? node() : bind(oneIn(2) ? known() : variable());
+  }
+
+  private String object() {
+    return oneIn(6) ? constant() : bind(variable());
+  }
+
+  private String bind(String name) {
+    scope.add(name);
+    return name;
+  }
+
+  private String known() {
+    return (scope.isEmpty() || oneIn(12)) ? variable() : scope.get(random.nextInt(scope.size()));
+  }
+
+  private String variable() {
+    return pick("?a", "?b", "?c", "?d", "?e");
+  }
+
+  private String constant() {
+    return oneIn(3) ? literal() : oneIn(12) ? pick(predicate(), graph()) : node();
+  }
+
+  private String literal() {
+    Term literal = world.literals().get(random.nextInt(world.literals().size()));
+    return world.isPlain() ? literal.text() : literal.toString();
+  }
+
+  /** Now and then, one that the data lacks. */
+  private String node() {
+    return World.node(oneIn(15) ? World.NODES : random.nextInt(World.NODES)).toString();
+  }
+
+  private String predicate() {
+    return ":p" + (oneIn(40) ? World.PREDICATES : random.nextInt(World.PREDICATES));
+  }
+
+  private String graph() {
+    return ":g" + random.nextInt(World.GRAPHS);
+  }
+
+  private String pick(String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private boolean oneIn(int odds) {
+    return random.nextInt(odds) == 0;
+  }
+}

@@ -1,0 +1,311 @@
+package dev.hindsight.conformance.differential;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Accumulator;
+import dev.hindsight.functions.Evaluator;
+import dev.hindsight.functions.Scope;
+import dev.hindsight.functions.TermOrder;
+import dev.hindsight.sparql.ParsedQuery;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Evaluates a query bottom-up with nested loops, as section 18 of SPARQL 1.1 Query defines it. It
+ * shares the translation and the functions with the engine, and nothing else.
+ */
+final class Specification implements Scope {
+  private static final int MAX_ROWS = 3_000;
+
+  /** The case is too large to be worth judging. */
+  static final class TooLarge extends RuntimeException {}
+
+  private final TermTable terms = new TermTable();
+  private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
+  private final World world;
+  private final ParsedQuery query;
+
+  /** The active graph, and the values that EXISTS has substituted for variables. */
+  private record Context(List<int[]> triples, int[] substituted) {}
+
+  private Specification(World world, ParsedQuery query) {
+    this.world = world;
+    this.query = query;
+  }
+
+  static List<List<Term>> answer(World world, ParsedQuery query) {
+    Specification run = new Specification(world, query);
+    Context context =
+        new Context(run.graph(query.dataset().defaultGraphs()), new int[query.shape().slots()]);
+    return run.evaluate(query.shape().root(), context).stream()
+        .map(row -> query.shape().outputs().stream().map(slot -> run.term(row[slot])).toList())
+        .toList();
+  }
+
+  private Term term(int id) {
+    return id == 0 ? null : terms.term(id);
+  }
+
+  private List<int[]> graph(List<Term> names) {
+    return world.triples(names).stream()
+        .map(triple -> triple.stream().mapToInt(terms::intern).toArray())
+        .toList();
+  }
+
+  private List<int[]> evaluate(Algebra algebra, Context in) {
+    List<int[]> rows = solutions(algebra, in).limit(MAX_ROWS).toList();
+    if (rows.size() == MAX_ROWS) {
+      throw new TooLarge();
+    }
+    return rows;
+  }
+
+  private Stream<int[]> solutions(Algebra algebra, Context in) {
+    return switch (algebra) {
+      case Algebra.Triple it ->
+          in.triples.stream()
+              .flatMap(
+                  triple -> match(in, List.of(it.subject(), it.predicate(), it.object()), triple));
+      case Algebra.Closure it -> closure(it, in);
+      case Algebra.Join it -> {
+        List<int[]> rows = List.of(in.substituted);
+        for (Algebra input : it.inputs()) {
+          List<int[]> right = evaluate(input, in);
+          rows = rows.stream().flatMap(left -> merge(left, right)).limit(20 * MAX_ROWS).toList();
+          if (rows.size() == 20 * MAX_ROWS) {
+            throw new TooLarge();
+          }
+        }
+        yield rows.stream();
+      }
+      case Algebra.LeftJoin it -> {
+        List<int[]> right = evaluate(it.right(), in);
+        yield evaluate(it.left(), in).stream()
+            .flatMap(
+                left -> {
+                  List<int[]> kept =
+                      merge(left, right).filter(row -> pass(it.conditions(), row, in)).toList();
+                  return kept.isEmpty() ? Stream.of(left) : kept.stream();
+                });
+      }
+      case Algebra.Minus it -> {
+        List<int[]> right = evaluate(it.right(), in);
+        yield evaluate(it.left(), in).stream()
+            .filter(left -> right.stream().noneMatch(row -> removes(row, left)));
+      }
+      case Algebra.Union it -> it.inputs().stream().flatMap(input -> evaluate(input, in).stream());
+      case Algebra.Filter it ->
+          evaluate(it.input(), in).stream().filter(row -> pass(it.conditions(), row, in));
+      case Algebra.Extend it ->
+          evaluate(it.input(), in).stream()
+              .flatMap(row -> bind(row, it.slot(), value(it.value(), row, in)));
+      case Algebra.Values it ->
+          it.rows().stream()
+              .flatMap(
+                  cells ->
+                      match(
+                          in,
+                          it.slots().stream().<Operand>map(Operand.Variable::new).toList(),
+                          cells.stream().mapToInt(cell -> id(cell, in)).toArray()));
+      case Algebra.Graph it ->
+          world.namedGraphs(query.dataset()).stream()
+              .flatMap(
+                  name -> {
+                    Context inside = new Context(graph(List.of(name)), in.substituted);
+                    return match(in, List.of(it.name()), terms.intern(name))
+                        .flatMap(row -> merge(row, evaluate(it.input(), inside)));
+                  });
+      case Algebra.Group it -> group(it, in);
+      case Algebra.Order it -> order(it, in);
+      case Algebra.Project it ->
+          evaluate(it.input(), in).stream().map(row -> keep(row, it.slots()));
+      case Algebra.Distinct it -> {
+        Set<String> seen = new HashSet<>();
+        yield evaluate(it.input(), in).stream().filter(row -> seen.add(Arrays.toString(row)));
+      }
+      case Algebra.Window it ->
+          evaluate(it.input(), in).stream().skip(it.offset()).limit(it.limit());
+      case Algebra.Service _ -> throw new IllegalArgumentException("no endpoints here");
+    };
+  }
+
+  private Stream<int[]> closure(Algebra.Closure path, Context in) {
+    List<int[]> edges =
+        evaluate(path.step(), new Context(in.triples, new int[in.substituted.length]));
+    Set<Integer> starts = new TreeSet<>(List.of(id(path.subject(), in), id(path.object(), in)));
+    starts.remove(0);
+    in.triples.forEach(triple -> starts.addAll(List.of(triple[0], triple[2])));
+    List<int[]> pairs = new ArrayList<>();
+    for (int start : starts) {
+      Set<Integer> reached = new LinkedHashSet<>();
+      for (Deque<Integer> open = new ArrayDeque<>(List.of(start)); !open.isEmpty(); ) {
+        int from = open.pop();
+        for (int[] edge : edges) {
+          if (edge[path.from()] == from && reached.add(edge[path.to()]) && path.transitive()) {
+            open.add(edge[path.to()]);
+          }
+        }
+      }
+      if (path.reflexive()) {
+        reached.add(start);
+      }
+      reached.forEach(end -> pairs.add(new int[] {start, end}));
+    }
+    return pairs.stream().flatMap(pair -> match(in, List.of(path.subject(), path.object()), pair));
+  }
+
+  private Stream<int[]> group(Algebra.Group group, Context in) {
+    Map<String, List<int[]>> groups = new LinkedHashMap<>();
+    for (int[] row : evaluate(group.input(), in)) {
+      groups
+          .computeIfAbsent(Arrays.toString(keep(row, group.keys())), _ -> new ArrayList<>())
+          .add(row);
+    }
+    if (groups.isEmpty() && group.keys().isEmpty()) {
+      groups.put("", List.of());
+    }
+    List<int[]> result = new ArrayList<>();
+    for (List<int[]> rows : groups.values()) {
+      int[] out = keep(rows.isEmpty() ? in.substituted : rows.getFirst(), group.keys());
+      for (Aggregate aggregate : group.aggregates()) {
+        Accumulator accumulator = Accumulator.compile(aggregate).get();
+        rows.forEach(row -> accumulator.add(this, columns(row), 0, 0));
+        out[aggregate.slot()] = accumulator.result(this, 0);
+      }
+      result.add(out);
+    }
+    return result.stream();
+  }
+
+  private Stream<int[]> order(Algebra.Order order, Context in) {
+    List<int[]> rows = evaluate(order.input(), in);
+    Comparator<Integer> comparator = (_, _) -> 0;
+    for (Algebra.SortKey key : order.keys()) {
+      int[] ids = rows.stream().mapToInt(row -> value(key.value(), row, in)).toArray();
+      int[] ranks = TermOrder.ranks(terms, ids, ids.length);
+      comparator = comparator.thenComparingInt(row -> key.descending() ? -ranks[row] : ranks[row]);
+    }
+    return IntStream.range(0, rows.size()).boxed().sorted(comparator).map(rows::get);
+  }
+
+  private boolean pass(List<Expression> conditions, int[] row, Context in) {
+    return conditions.stream()
+        .allMatch(it -> Evaluator.compile(decided(it, row, in)).test(this, columns(row), 0));
+  }
+
+  private int value(Expression expression, int[] row, Context in) {
+    return Evaluator.compile(decided(expression, row, in)).value(this, columns(row), 0);
+  }
+
+  /** The expression with each EXISTS replaced by its outcome for the row. */
+  private Expression decided(Expression expression, int[] row, Context in) {
+    return switch (expression) {
+      case Expression.Exists(Algebra pattern) ->
+          new Operand.Constant(
+              Term.bool(!evaluate(pattern, new Context(in.triples, row)).isEmpty()));
+      case Expression.Call(String function, List<Expression> arguments) ->
+          new Expression.Call(
+              function, arguments.stream().map(it -> decided(it, row, in)).toList());
+      case Operand operand -> operand;
+    };
+  }
+
+  private int id(Operand operand, Context in) {
+    return switch (operand) {
+      case Operand.Variable(int slot) -> in.substituted[slot];
+      case Operand.Constant(Term term) -> terms.intern(term);
+      case Operand.Parameter(int index) -> terms.intern(parameter(index));
+    };
+  }
+
+  private Stream<int[]> match(Context in, List<Operand> operands, int... values) {
+    int[] row = in.substituted.clone();
+    for (int i = 0; i < values.length; i++) {
+      if (operands.get(i) instanceof Operand.Variable(int slot) && row[slot] == 0) {
+        row[slot] = values[i];
+      } else if (id(operands.get(i), new Context(in.triples, row)) != values[i]) {
+        return Stream.empty();
+      }
+    }
+    return Stream.of(row);
+  }
+
+  private static Stream<int[]> bind(int[] row, int slot, int id) {
+    int[] single = new int[row.length];
+    single[slot] = id;
+    return merge(row, List.of(single));
+  }
+
+  private static Stream<int[]> merge(int[] left, List<int[]> right) {
+    return right.stream()
+        .filter(row -> compatible(left, row))
+        .map(row -> IntStream.range(0, row.length).map(i -> Math.max(left[i], row[i])).toArray());
+  }
+
+  private static boolean compatible(int[] left, int[] right) {
+    for (int i = 0; i < left.length; i++) {
+      if (left[i] != 0 && right[i] != 0 && left[i] != right[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean removes(int[] right, int[] left) {
+    return compatible(left, right)
+        && IntStream.range(0, left.length).anyMatch(i -> left[i] != 0 && right[i] != 0);
+  }
+
+  private static int[] keep(int[] row, List<Integer> slots) {
+    int[] kept = new int[row.length];
+    slots.forEach(slot -> kept[slot] = row[slot]);
+    return kept;
+  }
+
+  private static int[][] columns(int[] row) {
+    return IntStream.of(row).mapToObj(id -> new int[] {id}).toArray(int[][]::new);
+  }
+
+  @Override
+  public Terms terms() {
+    return terms;
+  }
+
+  @Override
+  public Term parameter(int index) {
+    return query.parameters()[index];
+  }
+
+  @Override
+  public long nowMillis() {
+    return 0;
+  }
+
+  @Override
+  public void checkpoint() {}
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> T local(Object key, Supplier<T> initial) {
+    return (T) locals.computeIfAbsent(key, _ -> initial.get());
+  }
+}

@@ -1,0 +1,140 @@
+package dev.hindsight.functions;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.TermKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EvaluatorTest {
+  private final TestScope scope = new TestScope();
+
+  private int evaluate(String function, String arguments) {
+    String[] written = arguments.split(" ; ");
+    int[][] columns = new int[written.length][];
+    Arrays.setAll(columns, slot -> new int[] {scope.id(written[slot])});
+    List<Expression> variables =
+        IntStream.range(0, written.length).<Expression>mapToObj(Operand.Variable::new).toList();
+    String name = function.replace("xsd:", TermKind.XSD);
+    return Evaluator.compile(new Expression.Call(name, variables)).value(scope, columns, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          = -> 7 ; 007 -> true
+          sameterm -> 7 ; 007 -> false
+          = -> 0.1 ; '0.1'^^xsd:float -> true
+          = -> 'NaN'^^xsd:double ; 'NaN'^^xsd:double -> false
+          = -> 'x'@en-GB ; 'x'@EN-gb -> true
+          != -> 1 ; '1' -> true
+          != -> 1 ; '1'^^<urn:t> -> error
+          < -> 'a'@en ; 'b'@en -> error
+          < -> '2.5'^^xsd:integer ; 3 -> error
+          < -> '300'^^xsd:byte ; 400 -> error
+          < -> '\\uFFFD' ; '\\U0001F600' -> true
+          < -> 99999999999999999998 ; 99999999999999999999 -> true
+          = -> '1999-12-31T24:00:00Z'^^xsd:dateTime ; '2000-01-01T01:00:00+01:00'^^xsd:dateTime -> true
+          >= -> '2010-02-30'^^xsd:date ; '2010-01-01'^^xsd:date -> error
+          && -> error ; false -> false
+          || -> error ; false -> error
+          ! -> 'x'^^xsd:integer -> true
+          in -> 2 ; error ; 2.0 -> true
+          notin -> 2 ; error ; 3 -> error
+          / -> 1 ; 0 -> error
+          / -> 1e0 ; 0 -> 'INF'^^xsd:double
+          / -> 4 ; 2 -> 2.0
+          * -> 321 ; 1e2 -> 3.21E4
+          round -> -2.5 -> '-2'^^xsd:decimal
+          substr -> '\\U0001F600ab'@en ; 0 ; 3 -> '\\U0001F600a'@en
+          substr -> 'abc' ; 'NaN'^^xsd:double -> ''
+          strbefore -> 'abc'@en ; 'z' -> ''
+          contains -> 'abc' ; 'b'@en -> error
+          regex -> 'a\\n' ; 'a$' -> false
+          regex -> 'Warfarin'@en ; 'FAR' ; 'i' -> true
+          regex -> 'e' ; '[a-z-[aeiou]]' -> false
+          regex -> 'f]' ; '^[a-z-[aeiou]][\\\\]]$' -> true
+          regex -> 'a' ; '(' -> error
+          replace -> 'abcd' ; '(ab)|(a)' ; '[$1,$2,$3]' -> '[ab,,]cd'
+          replace -> 'abc' ; 'x*' ; '-' -> error
+          iri -> '../b' ; <http://e/x/y/z> -> <http://e/x/b>
+          strlang -> 'a' ; 'not a tag' -> error
+          timezone -> '2010-01-01T00:00:00-05:30'^^xsd:dateTime -> '-PT5H30M'^^xsd:dayTimeDuration
+          xsd:integer -> -2.9e0 -> -2
+          xsd:integer -> '1.5' -> error
+          xsd:int -> '7' -> '7'^^xsd:int
+          xsd:date -> '2010-01-02T03:04:05Z'^^xsd:dateTime -> '2010-01-02Z'^^xsd:date
+          java:java.lang.System -> 1 -> error
+          """)
+  void followsTheSpecification(String function, String arguments, String expected) {
+    scope.assertIs(expected, evaluate(function, arguments));
+  }
+
+  @Test
+  void aBacktrackingPatternStopsWithItsRun() {
+    scope.checkpointsLeft = 10;
+    String arguments = "'" + "a".repeat(60) + "' ; '(.*a){30}b'";
+    HindsightException stop =
+        assertThrows(HindsightException.class, () -> evaluate("regex", arguments));
+    assertEquals(ErrorCode.DEADLINE, stop.code());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          COUNT -> false -> 1 error 1 -> 2 -> 0
+          COUNT -> true -> 1 01 error 1 -> 2 -> 0
+          SUM -> false -> 1e16 1e0 -1e16 -> 1.0E0 -> 0
+          SUM -> true -> 1 2.5 1 -> 3.5 -> 0
+          SUM -> false -> 1 error -> error -> 0
+          AVG -> false -> 1 2 -> 1.5 -> 0
+          MIN -> false -> 10 9 09 -> 09 -> error
+          MAX -> false -> 10 error 9 -> 10 -> error
+          SAMPLE -> false -> error 3 -> 3 -> error
+          GROUP_CONCAT -> false -> 'a'@en 1 -> 'a,1' -> ''
+          """)
+  void aggregatesEachGroupApart(
+      Aggregate.Kind kind, boolean distinct, String values, String expected, String empty) {
+    Aggregate aggregate =
+        new Aggregate(1, kind, distinct, false, List.of(new Operand.Variable(0)), ",");
+    Accumulator accumulator = Accumulator.compile(aggregate).get();
+    int[][] columns = {Stream.of(values.split(" ")).mapToInt(scope::id).toArray()};
+    for (int row = 0; row < columns[0].length; row++) {
+      for (int group = 0; group < 100; group++) {
+        accumulator.add(scope, columns, row, group);
+      }
+    }
+    scope.assertIs(expected, accumulator.result(scope, 0));
+    scope.assertIs(expected, accumulator.result(scope, 99));
+    scope.assertIs(empty, accumulator.result(scope, 500));
+  }
+
+  @Test
+  void ranksFollowOrderByAndTieEqualValues() {
+    int[] ids =
+        Stream.of("'b'", "10", "1.0", "error", "<urn:a>", "1", "_:b", "9e0", "'a'@en", "10", "true")
+            .mapToInt(scope::id)
+            .toArray();
+    assertArrayEquals(
+        new int[] {8, 5, 3, 0, 2, 3, 1, 4, 7, 5, 6},
+        TermOrder.ranks(scope.terms(), ids, ids.length));
+  }
+}
