@@ -1,0 +1,52 @@
+package dev.hindsight.gateway.access;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+
+/** A caller's rights, as masks of stores. */
+public record Rights(String name, long read, long write, long admin) {
+  public static final long ALL = -1L;
+
+  public boolean canRead(int store) {
+    return (read >>> store & 1) != 0;
+  }
+
+  public boolean canWrite(int store) {
+    return (write >>> store & 1) != 0;
+  }
+
+  /** Refuses the request unless the condition holds. What is needed must name no hidden store. */
+  public void require(boolean condition, String needed) {
+    if (!condition) {
+      throw new HindsightException(
+          ErrorCode.FORBIDDEN, "the token '" + name + "' lacks the right to " + needed);
+    }
+  }
+
+  public void requireAdmin() {
+    require(admin == ALL, "administer every store");
+  }
+
+  /** The store with this name. To a limited token, a hidden store and a missing one look alike. */
+  public Store writableStore(Layout layout, String storeName) {
+    Store store = layout.store(storeName);
+    require(store == null ? write == ALL : canWrite(store.id()), "write to store " + storeName);
+    if (store == null) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + storeName);
+    }
+    return store;
+  }
+
+  /** Checks a write to a graph that, if it is new, will live in the given store. */
+  public void requireWrite(Catalog catalog, Term graph, Store newHome) {
+    int home = catalog.home(graph);
+    boolean misspelt = home < 0 && graph.text().startsWith(Store.GRAPH_PREFIX);
+    require(
+        write == ALL || (!misspelt && canWrite(home < 0 ? newHome.id() : home)),
+        "write to the graph " + graph);
+  }
+}

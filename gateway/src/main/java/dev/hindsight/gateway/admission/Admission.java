@@ -1,0 +1,79 @@
+package dev.hindsight.gateway.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A gateway's lanes. */
+public final class Admission {
+  /** A query that is predicted to need more processor time than this is heavy. */
+  public static final double HEAVY_MICROS = 100_000;
+
+  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096);
+  private static final Lane.Size LOADS = new Lane.Size(4, 0, 256);
+  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024);
+  private static final int HEAVY_ROOM = 32;
+  private static final int CONTENDED_LANES = 16;
+
+  /** The kinds of work that are admitted apart. */
+  public enum Kind {
+    LIGHT,
+    WRITE,
+    HEAVY,
+    LOAD
+  }
+
+  private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
+  private final List<Lane> contended = new ArrayList<>();
+
+  public Admission(EventExecutorGroup loops) {
+    Lane.Clock shared = clockOf(loops.next());
+    List<EventExecutor> all = new ArrayList<>();
+    loops.forEach(all::add);
+    Lane heavy =
+        new Lane("heavy queries", new Lane.Size(Math.max(2, all.size()), 0, HEAVY_ROOM), shared);
+    Lane loads = new Lane("bulk loads", LOADS, shared);
+    for (EventExecutor loop : all) {
+      Lane.Clock own = clockOf(loop);
+      lanes.put(
+          loop,
+          List.of(new Lane("queries", QUICK, own), new Lane("writes", QUICK, own), heavy, loads));
+    }
+    for (int i = 0; i < CONTENDED_LANES; i++) {
+      contended.add(new Lane("updates of the same data", CONTENDED, shared));
+    }
+  }
+
+  public Lane lane(Kind kind, EventExecutor loop) {
+    return requireNonNull(lanes.get(loop)).get(kind.ordinal());
+  }
+
+  /** Where updates that have conflicted over the same key take turns. */
+  public Lane contended(int key) {
+    return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  }
+
+  public Stream<Lane> lanes(Kind kind) {
+    return lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct();
+  }
+
+  private static Lane.Clock clockOf(EventExecutor loop) {
+    return new Lane.Clock() {
+      @Override
+      public long nanos() {
+        return System.nanoTime();
+      }
+
+      @Override
+      public void after(long nanos, Runnable task) {
+        loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
+      }
+    };
+  }
+}

@@ -1,0 +1,226 @@
+package dev.hindsight.gateway.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a number of requests run at once, and has the others wait. Clients take turns, and each gets
+ * an equal share of the waiting room; a client that is alone gets all of it.
+ *
+ * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
+ * stood for {@link #STANDING_NANOS}, the room shrinks to what the lane has lately been finishing in
+ * {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those already waiting are
+ * still served.
+ */
+public final class Lane {
+  static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A request this old is stuck or heavy, and makes way for another. */
+  static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int LEAST_ROOM = 8;
+
+  /** Time, so that a simulation can stand in for it. */
+  public interface Clock {
+    long nanos();
+
+    void after(long nanos, Runnable task);
+  }
+
+  /**
+   * The size of a lane.
+   *
+   * @param width how many requests run at once
+   * @param slowWidth how many more may run because they are slow; if any, the lane sheds
+   * @param room how many may wait
+   */
+  public record Size(int width, int slowWidth, int room) {}
+
+  private enum State {
+    WAITING,
+    RUNNING,
+    SLOW,
+    GONE
+  }
+
+  /** A request's place in the lane. */
+  public final class Ticket {
+    private final Object client;
+    private final CompletableFuture<Ticket> admitted = new CompletableFuture<>();
+    private State state = State.WAITING;
+    private long startNanos;
+
+    private Ticket(Object client) {
+      this.client = client;
+    }
+
+    /** Completes when the request may run. */
+    public CompletableFuture<Ticket> admitted() {
+      return admitted;
+    }
+
+    /** Gives up the place, whether running or waiting. */
+    public void leave() {
+      release(this);
+      admitWaiting();
+    }
+  }
+
+  private final Size size;
+  private final Clock clock;
+  private final HindsightException refusal;
+  private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
+  private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
+  private int slow;
+  private int waiting;
+  private long queuedSinceNanos;
+  private long sheddingUntilNanos;
+  private long windowStartNanos;
+  private int finishedInWindow;
+  private double finishedPerNano;
+  private boolean watched;
+
+  public Lane(String what, Size size, Clock clock) {
+    this.size = size;
+    this.clock = clock;
+    refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
+    windowStartNanos = clock.nanos();
+    sheddingUntilNanos = windowStartNanos;
+  }
+
+  /**
+   * Takes a place.
+   *
+   * @throws HindsightException {@code OVERLOADED} if this client has no room to wait in
+   */
+  public synchronized Ticket enter(Object client) {
+    long now = clock.nanos();
+    Ticket ticket = new Ticket(client);
+    if (waiting == 0 && hasSpace(now)) {
+      start(ticket, now);
+      ticket.admitted.complete(ticket);
+      return ticket;
+    }
+    if (waiting == 0) {
+      queuedSinceNanos = now;
+    }
+    boolean shedding =
+        size.slowWidth() > 0
+            && (now - queuedSinceNanos > STANDING_NANOS || now - sheddingUntilNanos < 0);
+    int room =
+        shedding
+            ? Math.clamp((long) (finishedPerNano * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
+            : size.room();
+    ArrayDeque<Ticket> own = queues.get(client);
+    // A newcomer waits for one turn of each other client, however long their queues are.
+    if (own == null ? queues.size() >= room : own.size() >= room / queues.size()) {
+      sheddingUntilNanos = now + STANDING_NANOS;
+      throw refusal;
+    }
+    queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
+    waiting++;
+    watch();
+    return ticket;
+  }
+
+  public synchronized int waiting() {
+    return waiting;
+  }
+
+  public synchronized int running() {
+    return running.size() + slow;
+  }
+
+  private boolean hasSpace(long now) {
+    if (running.size() == size.width()
+        && slow < size.slowWidth()
+        && now - running.getFirst().startNanos > SLOW_NANOS) {
+      running.removeFirst().state = State.SLOW;
+      slow++;
+    }
+    return running.size() < size.width();
+  }
+
+  private void start(Ticket ticket, long now) {
+    ticket.state = State.RUNNING;
+    ticket.startNanos = now;
+    running.add(ticket);
+  }
+
+  /** If every running request is stuck, nothing else would notice that they have become slow. */
+  private void watch() {
+    if (!watched && waiting > 0 && size.slowWidth() > 0) {
+      watched = true;
+      clock.after(
+          WINDOW_NANOS,
+          () -> {
+            admitWaiting();
+            synchronized (this) {
+              watched = false;
+              watch();
+            }
+          });
+    }
+  }
+
+  private synchronized void release(Ticket ticket) {
+    switch (ticket.state) {
+      case WAITING -> {
+        ArrayDeque<Ticket> own = requireNonNull(queues.get(ticket.client));
+        own.remove(ticket);
+        waiting--;
+        if (own.isEmpty()) {
+          queues.remove(ticket.client);
+        }
+      }
+      case RUNNING -> {
+        running.remove(ticket);
+        countFinished();
+      }
+      case SLOW -> slow--;
+      case GONE -> {}
+    }
+    ticket.state = State.GONE;
+  }
+
+  private void countFinished() {
+    long now = clock.nanos();
+    finishedInWindow++;
+    if (now - windowStartNanos >= WINDOW_NANOS) {
+      finishedPerNano = (double) finishedInWindow / (now - windowStartNanos);
+      finishedInWindow = 0;
+      windowStartNanos = now;
+    }
+  }
+
+  private void admitWaiting() {
+    for (Ticket next = startNext(); next != null; next = startNext()) {
+      next.admitted.complete(next);
+    }
+  }
+
+  private synchronized @Nullable Ticket startNext() {
+    if (waiting == 0 || !hasSpace(clock.nanos())) {
+      return null;
+    }
+    Map.Entry<Object, ArrayDeque<Ticket>> turn = queues.pollFirstEntry();
+    Ticket next = turn.getValue().remove();
+    if (!turn.getValue().isEmpty()) {
+      queues.putLast(turn.getKey(), turn.getValue());
+    }
+    waiting--;
+    start(next, clock.nanos());
+    return next;
+  }
+}

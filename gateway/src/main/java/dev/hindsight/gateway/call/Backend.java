@@ -1,0 +1,26 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.commit.Writer;
+import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.QueryRunner;
+import java.util.concurrent.Executor;
+
+/**
+ * The parts that requests work with.
+ *
+ * @param workers for blocking work; lanes bound how much of it there is
+ * @param parsers a few threads with deep stacks, for long texts
+ */
+public record Backend(
+    LedgerClient ledger,
+    QueryRunner runner,
+    Writer writer,
+    Tokens tokens,
+    Admission admission,
+    RunningCalls running,
+    Fetcher fetcher,
+    Executor workers,
+    Executor parsers) {}

@@ -1,0 +1,233 @@
+package dev.hindsight.gateway.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.http.Parameters;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.wire.Fiber;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated request. */
+public final class Call implements AutoCloseable {
+  public static final AsciiString VERSION = AsciiString.cached("Hindsight-Version");
+  public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** Parsing a text longer than this would hold up the event loop. */
+  private static final int LONG_TEXT_CHARACTERS = 8 << 10;
+
+  private static final int LISTED_CHARACTERS = 2000;
+
+  /** Without a token, programs on one machine are still told apart by what they call themselves. */
+  private record Anonymous(Object address, @Nullable String program) {}
+
+  private final Backend backend;
+  private final Exchange exchange;
+  private final String identity;
+  private final Object client;
+  private final @Nullable Rights fixedRights;
+  private @Nullable Catalog catalog;
+  private @Nullable Deadline deadline;
+  private Lane.@Nullable Ticket ticket;
+  private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private volatile String text = "";
+  private volatile String shape = "";
+  private volatile boolean waiting;
+
+  /** Refuses a caller with no valid token. */
+  public Call(Backend backend, Exchange exchange) {
+    this.backend = backend;
+    this.exchange = exchange;
+    identity = Tokens.identity(exchange);
+    fixedRights = backend.tokens().fixedRights(identity);
+    client =
+        fixedRights == null
+            ? identity
+            : new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT));
+    if (fixedRights == null && !backend.tokens().isIssued(identity, backend.ledger().latest())) {
+      backend.tokens().rights(identity, catalog());
+    }
+  }
+
+  public Backend backend() {
+    return backend;
+  }
+
+  public Exchange exchange() {
+    return exchange;
+  }
+
+  public Parameters parameters() {
+    return exchange.parameters();
+  }
+
+  /** The hash of the caller's token. */
+  public String identity() {
+    return identity;
+  }
+
+  /** The caller's rights as of this call's snapshot. */
+  public Rights rights() {
+    return fixedRights != null ? fixedRights : backend.tokens().rights(identity, catalog());
+  }
+
+  /** This call's snapshot, taken when first asked for. */
+  public Catalog catalog() {
+    return catalog != null ? catalog : renewCatalog();
+  }
+
+  public Catalog renewCatalog() {
+    catalog = exchange.await(backend.ledger().snapshot());
+    return catalog;
+  }
+
+  /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */
+  public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
+    ticket = backend.admission().lane(kind, exchange.loop()).enter(client);
+    deadline = exchange.limitTo(parameters().millis("timeout", usualTimeoutMillis));
+    text = description;
+    backend.running().add(this);
+    awaitTurn(ticket);
+  }
+
+  public Deadline deadline() {
+    return requireNonNull(deadline);
+  }
+
+  /** Waits for a place in a lane, having left the last one. */
+  public void moveTo(Admission.Kind kind) {
+    moveTo(backend.admission().lane(kind, exchange.loop()));
+  }
+
+  public void moveTo(Lane lane) {
+    leaveLane();
+    ticket = lane.enter(client);
+    awaitTurn(ticket);
+  }
+
+  private void awaitTurn(Lane.Ticket place) {
+    if (!place.admitted().isDone()) {
+      waiting = true;
+      exchange.await(place.admitted());
+      waiting = false;
+    }
+  }
+
+  private void leaveLane() {
+    if (ticket != null) {
+      ticket.leave();
+      ticket = null;
+    }
+  }
+
+  /** Runs a parser here if its text is short, and otherwise on another thread. */
+  public <T> T parse(String source, Supplier<T> parser) {
+    return source.length() < LONG_TEXT_CHARACTERS
+        ? parser.get()
+        : Fiber.await(
+            CompletableFuture.supplyAsync(
+                () -> {
+                  deadline().check();
+                  return parser.get();
+                },
+                backend.parsers()));
+  }
+
+  /** The query as this caller may run it, on this call's snapshot. */
+  public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
+    if (shape.isEmpty()) {
+      shape = parsed.shape().id();
+    }
+    return new Query(
+        parsed.shape(),
+        parsed.parameters(),
+        dataset,
+        catalog(),
+        rights().read(),
+        deadline(),
+        parameters().chooses("planner", "learned", "baseline"),
+        !parameters().chooses("cache", "on", "off") && transaction == null,
+        transaction);
+  }
+
+  /** The dataset that two parameters name, or null if neither is given. */
+  public @Nullable Dataset dataset(String defaultParameter, String namedParameter) {
+    List<Term> defaults = graphs(defaultParameter);
+    List<Term> named = graphs(namedParameter);
+    return defaults.isEmpty() && named.isEmpty() ? null : new Dataset(defaults, named);
+  }
+
+  private List<Term> graphs(String parameter) {
+    List<String> values = parameters().all(parameter);
+    // Forms send the field even when it was left blank.
+    return values.isEmpty()
+        ? List.of()
+        : values.stream().filter(iri -> !iri.isEmpty()).distinct().map(TermRules::iri).toList();
+  }
+
+  /** Stops the call. Any thread may ask. */
+  public void cancel() {
+    deadline().cancel();
+    exchange
+        .loop()
+        .execute(
+            () ->
+                exchange.interrupt(
+                    new HindsightException(ErrorCode.CANCELLED, "the request was cancelled")));
+  }
+
+  String id() {
+    return Long.toString(id, Character.MAX_RADIX);
+  }
+
+  public String shape() {
+    return shape;
+  }
+
+  /** An entry in the list of running calls. Any thread may ask. */
+  public Map<String, Object> describe() {
+    return Json.object(
+        "id",
+        id(),
+        "seconds",
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.arrivalNanos()) / 1000.0,
+        "state",
+        waiting ? "waiting" : "running",
+        "client",
+        exchange.client().getHostAddress(),
+        "shape",
+        shape,
+        "text",
+        text.substring(0, Math.min(text.length(), LISTED_CHARACTERS)));
+  }
+
+  @Override
+  public void close() {
+    if (deadline != null) {
+      backend.running().remove(this);
+    }
+    leaveLane();
+  }
+}

@@ -1,0 +1,319 @@
+package dev.hindsight.gateway.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.wire.Fiber;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request and its response. It belongs to the connection's event loop. */
+public final class Exchange {
+  public static final String FORM = "application/x-www-form-urlencoded";
+
+  static final int MAX_TEXT_BYTES = 32 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  private final Connection connection;
+  private final HttpRequest request;
+  private final RequestBody body;
+  private final Response response;
+  private final long arrivalNanos = System.nanoTime();
+  private @Nullable Parameters parameters;
+  private @Nullable HindsightException interruption;
+  private @Nullable CompletableFuture<?> awaited;
+  private @Nullable Deadline deadline;
+  private @Nullable Future<?> timer;
+  private @Nullable ErrorCode outcome;
+  private @Nullable ErrorCode failed;
+  private long budgetBytes;
+
+  Exchange(Connection connection, HttpRequest request) {
+    this.connection = connection;
+    this.request = request;
+    body = new RequestBody(connection);
+    response = new Response(connection, request);
+  }
+
+  void checkWellFormed() {
+    Throwable cause = request.decoderResult().cause();
+    if (cause != null) {
+      connection.closeAfterResponse();
+      throw switch (cause) {
+        case TooLongHttpLineException _ ->
+            new HindsightException(
+                ErrorCode.URI_TOO_LONG, "the URL is over the limit of 1 MiB; use POST");
+        case TooLongHttpHeaderException _ ->
+            new HindsightException(
+                ErrorCode.REQUEST_TOO_LARGE, "the headers are over the limit of 64 KiB");
+        default -> new HindsightException(ErrorCode.BAD_REQUEST, "the request is not valid HTTP");
+      };
+    }
+  }
+
+  public String method() {
+    return request.method().name();
+  }
+
+  /** Refuses any other method. */
+  public void allow(String... methods) {
+    if (!Arrays.asList(methods).contains(method())) {
+      String allowed = String.join(", ", methods);
+      response.header(HttpHeaderNames.ALLOW, allowed);
+      throw new HindsightException(ErrorCode.METHOD_NOT_ALLOWED, "this request needs " + allowed);
+    }
+  }
+
+  /** The path, still URL-encoded. */
+  public String path() {
+    int end = request.uri().indexOf('?');
+    return end < 0 ? request.uri() : request.uri().substring(0, end);
+  }
+
+  /** The path and the query string. */
+  public String target() {
+    return request.uri();
+  }
+
+  /** The scheme, host and port, as the client names them. */
+  public String origin() {
+    boolean secure = connection.channel.pipeline().first() instanceof SslHandler;
+    return (secure ? "https://" : "http://")
+        + request.headers().get(HttpHeaderNames.HOST, "localhost");
+  }
+
+  public @Nullable String header(CharSequence name) {
+    return request.headers().get(name);
+  }
+
+  /** All the lines of a header that holds a list, joined. */
+  public String headerList(CharSequence name) {
+    List<String> lines = request.headers().getAll(name);
+    return lines.size() == 1 ? lines.getFirst() : String.join(",", lines);
+  }
+
+  /** The body's media type in lower case without its parameters, or the empty string. */
+  public String mediaType() {
+    String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    int end = type.indexOf(';');
+    return (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
+  }
+
+  public InetAddress client() {
+    return ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+  }
+
+  public EventLoop loop() {
+    return connection.channel.eventLoop();
+  }
+
+  public long arrivalNanos() {
+    return arrivalNanos;
+  }
+
+  public Response response() {
+    return response;
+  }
+
+  /** The URL's parameters, and the form's once it is {@linkplain #addForm added}. */
+  public Parameters parameters() {
+    if (parameters == null) {
+      parameters = new Parameters();
+      int start = request.uri().indexOf('?');
+      if (start >= 0) {
+        parameters.add(request.uri().getBytes(ISO_8859_1), start + 1);
+      }
+    }
+    return parameters;
+  }
+
+  public void addForm(byte[] form) {
+    parameters().add(form, 0);
+  }
+
+  RequestBody body() {
+    return body;
+  }
+
+  /** The body as it comes, of any length. Reading it waits. */
+  public InputStream stream() {
+    response.inviteBody();
+    return body;
+  }
+
+  /** Waits for the whole body, which must be within the limit of a query's or update's text. */
+  public byte[] bytes() {
+    if (HttpUtil.getContentLength(request, 0L) > MAX_TEXT_BYTES) {
+      throw tooLarge();
+    }
+    byte[] whole = body.whole();
+    try {
+      byte[] sent = whole != null ? whole : readAll(stream());
+      return switch (headerList(HttpHeaderNames.CONTENT_ENCODING).toLowerCase(Locale.ROOT)) {
+        case "", "identity" -> sent;
+        case "gzip", "x-gzip" -> readAll(new GZIPInputStream(new ByteArrayInputStream(sent)));
+        default ->
+            throw new HindsightException(
+                ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding read is gzip");
+      };
+    } catch (IOException _) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "the body is not whole, valid gzip");
+    }
+  }
+
+  private byte[] readAll(InputStream input) throws IOException {
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    byte[] piece = new byte[2048];
+    try (input) {
+      for (int count = input.read(piece); count >= 0; count = input.read(piece)) {
+        if (all.size() + count > MAX_TEXT_BYTES) {
+          throw tooLarge();
+        }
+        if (all.size() > BodyBudget.FREE_BYTES) {
+          connection.budget.take(count);
+          budgetBytes += count;
+        }
+        all.write(piece, 0, count);
+      }
+    }
+    return all.toByteArray();
+  }
+
+  private static HindsightException tooLarge() {
+    return new HindsightException(
+        ErrorCode.REQUEST_TOO_LARGE, "the request is over the limit of 32 MiB; use a bulk load");
+  }
+
+  /** Decodes a body as UTF-8, which is the only encoding that SPARQL has. */
+  public String text(byte[] bytes) {
+    CharSequence charset = HttpUtil.getCharsetAsSequence(request);
+    if (charset != null && !charset.toString().matches("(?i)\"?(utf-?8|us-ascii)\"?\\s*")) {
+      throw new HindsightException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the charset must be UTF-8");
+    }
+    return Parameters.text(bytes, 0, bytes.length);
+  }
+
+  /** Sets when the request is interrupted, counting from its arrival. */
+  public Deadline limitTo(long millis) {
+    long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
+    deadline = Deadline.afterMillis(left);
+    timer =
+        loop()
+            .schedule(
+                () ->
+                    interrupt(
+                        new HindsightException(
+                            ErrorCode.DEADLINE,
+                            "the request ran past its deadline of " + millis / 1000.0 + " s")),
+                left,
+                TimeUnit.MILLISECONDS);
+    return deadline;
+  }
+
+  /**
+   * Stops the request's work. A read is answered at once. A write is answered by its handler, which
+   * alone knows whether it was applied.
+   */
+  public void interrupt(HindsightException cause) {
+    if (interruption != null || response.hasEnded()) {
+      return;
+    }
+    interruption = cause;
+    if (deadline != null) {
+      deadline.cancel();
+    }
+    if (outcome == null) {
+      fail(cause);
+    }
+    connection.wakeWriter();
+    body.fail(cause);
+    if (awaited != null) {
+      awaited.completeExceptionally(cause);
+    }
+  }
+
+  /** Throws the cause of an interruption, if there was one. */
+  public void check() {
+    if (interruption != null) {
+      throw interruption;
+    }
+  }
+
+  /** Waits for a result, unless the request is interrupted first. */
+  public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    check();
+    CompletableFuture<T> own = future.copy();
+    awaited = own;
+    return Fiber.await(own);
+  }
+
+  /** Marks the request as a write, and says what is known of it should it fail from now on. */
+  public void outcomeIfFailed(ErrorCode known) {
+    outcome = known;
+  }
+
+  /** Answers with an error, or breaks the connection if the answer has begun. */
+  public void fail(HindsightException thrown) {
+    HindsightException failure =
+        thrown.code() == ErrorCode.CANCELLED && interruption != null ? interruption : thrown;
+    if (failure.code() == ErrorCode.INTERNAL && failure.getCause() != null) {
+      LOG.error("{} {} failed", method(), path(), failure.getCause());
+      failure = new HindsightException(ErrorCode.INTERNAL, "an internal error; see the node's log");
+    }
+    if (outcome != null && failure.code().httpStatus() == 503) {
+      failure = new HindsightException(outcome, failure.getMessage());
+    }
+    int status = failure.code().httpStatus();
+    if (response.hasEnded()) {
+      return;
+    }
+    failed = failure.code();
+    if (response.isCommitted() || !connection.channel.isActive()) {
+      response.abort();
+      return;
+    }
+    if (status == 429 || status == 503) {
+      response.header(HttpHeaderNames.RETRY_AFTER, 1);
+    }
+    response.send(status, Problem.MEDIA_TYPE, Problem.of(failure, outcome));
+  }
+
+  /** The code that the request failed with, if it did. */
+  public @Nullable ErrorCode failure() {
+    return failed;
+  }
+
+  void release() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    if (budgetBytes > 0) {
+      connection.budget.give(budgetBytes);
+    }
+    body.discard();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.hindsight.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a URL and a form. Unlike Netty's decoder, this one refuses bytes that are not
+ * UTF-8, which would otherwise be stored or matched as some other text.
+ */
+public final class Parameters {
+  private final List<String> namesAndValues = new ArrayList<>(6);
+
+  /** Adds URL-encoded pairs, decoding them in place. */
+  void add(byte[] encoded, int start) {
+    int out = start;
+    int field = start;
+    String name = null;
+    for (int at = start; at <= encoded.length; at++) {
+      byte unit = at == encoded.length ? (byte) '&' : encoded[at];
+      if (unit == '&') {
+        String text = text(encoded, field, out - field);
+        namesAndValues.add(name == null ? text : name);
+        namesAndValues.add(name == null ? "" : text);
+        name = null;
+        field = out;
+      } else if (unit == '=' && name == null) {
+        name = text(encoded, field, out - field);
+        field = out;
+      } else if (unit != '%') {
+        encoded[out++] = unit == '+' ? (byte) ' ' : unit;
+      } else if (at + 2 < encoded.length
+          && HexFormat.isHexDigit(encoded[at + 1])
+          && HexFormat.isHexDigit(encoded[at + 2])) {
+        int high = HexFormat.fromHexDigit(encoded[++at]);
+        encoded[out++] = (byte) (high << 4 | HexFormat.fromHexDigit(encoded[++at]));
+      } else {
+        throw bad("a parameter is not URL-encoded: '%' needs two hexadecimal digits");
+      }
+    }
+  }
+
+  static String text(byte[] bytes, int start, int length) {
+    String text = new String(bytes, start, length, UTF_8);
+    if (text.indexOf('\uFFFD') >= 0) {
+      try {
+        UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, start, length));
+      } catch (CharacterCodingException _) {
+        throw bad("the request is not UTF-8");
+      }
+    }
+    return text;
+  }
+
+  /** The value of a parameter that may be given once, or again with the same value. */
+  public @Nullable String one(String name) {
+    String found = null;
+    for (int at = 0; at < namesAndValues.size(); at += 2) {
+      if (namesAndValues.get(at).equals(name)) {
+        if (found != null && !found.equals(namesAndValues.get(at + 1))) {
+          throw bad("the parameter '" + name + "' is given more than once");
+        }
+        found = namesAndValues.get(at + 1);
+      }
+    }
+    return found;
+  }
+
+  public String required(String name) {
+    String value = one(name);
+    if (value == null) {
+      throw bad("the parameter '" + name + "' is missing");
+    }
+    return value;
+  }
+
+  public List<String> all(String name) {
+    List<String> values = new ArrayList<>();
+    for (int at = 0; at < namesAndValues.size(); at += 2) {
+      if (namesAndValues.get(at).equals(name)) {
+        values.add(namesAndValues.get(at + 1));
+      }
+    }
+    return values;
+  }
+
+  /** Whether a parameter has the second of its two values. The first is its default. */
+  public boolean chooses(String name, String usual, String other) {
+    String value = one(name);
+    if (value != null && !value.equals(usual) && !value.equals(other)) {
+      throw bad("'" + name + "' must be " + usual + " or " + other);
+    }
+    return other.equals(value);
+  }
+
+  public boolean flag(String name) {
+    return chooses(name, "false", "true");
+  }
+
+  /** A positive number of seconds, as milliseconds. */
+  public long millis(String name, long usual) {
+    String value = one(name);
+    if (value == null || value.isEmpty()) {
+      return usual;
+    }
+    try {
+      double seconds = Double.parseDouble(value);
+      if (seconds > 0) {
+        return (long) Math.min(Math.ceil(1000 * seconds), Integer.MAX_VALUE);
+      }
+    } catch (NumberFormatException _) {
+      // Refused below.
+    }
+    throw bad("'" + name + "' must be a positive number of seconds");
+  }
+
+  private static HindsightException bad(String problem) {
+    return new HindsightException(ErrorCode.BAD_REQUEST, problem);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.hindsight.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** One response: sent whole, or in parts as fast as the client takes them. */
+public final class Response {
+  private static final int MIN_COMPRESSED_BYTES = 1024;
+  private static final AsciiString NO_SNIFF_NAME = AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+  private enum State {
+    UNSENT,
+    STREAMING,
+    ENDED
+  }
+
+  private final Connection connection;
+  private final Channel channel;
+  private final HttpRequest request;
+  private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
+  private State state = State.UNSENT;
+
+  private boolean continued;
+  private @Nullable Gzip gzip;
+
+  Response(Connection connection, HttpRequest request) {
+    this.connection = connection;
+    this.channel = connection.channel;
+    this.request = request;
+  }
+
+  public Response header(CharSequence name, Object value) {
+    headers.set(name, value);
+    return this;
+  }
+
+  /** Whether anything has been sent. */
+  public boolean isCommitted() {
+    return state != State.UNSENT;
+  }
+
+  boolean hasEnded() {
+    return state == State.ENDED;
+  }
+
+  public void send(int status, CharSequence type, byte[] body) {
+    header(HttpHeaderNames.CONTENT_TYPE, type).end(status, body, body.length);
+  }
+
+  public void json(int status, Object value) {
+    send(status, HttpHeaderValues.APPLICATION_JSON, Json.write(value));
+  }
+
+  /** Sends a part of a successful response, and waits while too much is unsent. */
+  public void part(byte[] bytes, int length) {
+    if (state == State.UNSENT) {
+      if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        connection.closeAfterResponse();
+      } else {
+        headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+      }
+      prepare(200, length);
+      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+      state = State.STREAMING;
+    }
+    if (state == State.STREAMING) {
+      channel.writeAndFlush(
+          new DefaultHttpContent(encode(bytes, length, false)), channel.voidPromise());
+      connection.awaitWritable();
+    }
+  }
+
+  /** Sends the last part, or the whole response. It does nothing if the response has ended. */
+  public void end(int status, byte[] bytes, int length) {
+    Object last;
+    if (state == State.ENDED) {
+      return;
+    } else if (state == State.STREAMING) {
+      last = new DefaultLastHttpContent(encode(bytes, length, true));
+    } else {
+      prepare(status, length);
+      ByteBuf body = encode(bytes, length, true);
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      last =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.valueOf(status),
+              body,
+              headers,
+              EmptyHttpHeaders.INSTANCE);
+    }
+    state = State.ENDED;
+    if (connection.isClosing()) {
+      channel.writeAndFlush(last).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      channel.writeAndFlush(last, channel.voidPromise());
+    }
+  }
+
+  /** Breaks the connection, so that what was sent cannot be read as complete. */
+  void abort() {
+    state = State.ENDED;
+
+    if (gzip != null) {
+      gzip.release();
+    }
+    connection.closeAfterResponse();
+    if (channel.isActive()) {
+      // A reset, below TLS: to an HTTP/1.0 client an orderly close would mean success.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      requireNonNull(channel.pipeline().firstContext()).close();
+    }
+  }
+
+  /** Tells a client that waits for leave to send its body to go ahead. */
+  void inviteBody() {
+    if (!continued && state == State.UNSENT && HttpUtil.is100ContinueExpected(request)) {
+      continued = true;
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void prepare(int status, int firstLength) {
+
+    if (!HttpUtil.isKeepAlive(request) || (!continued && HttpUtil.is100ContinueExpected(request))) {
+      connection.closeAfterResponse();
+    }
+    if (connection.isClosing()) {
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.protocolVersion().isKeepAliveDefault()) {
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    headers.set(NO_SNIFF_NAME, NO_SNIFF);
+    if (!headers.contains(HttpHeaderNames.CACHE_CONTROL)) {
+      headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    }
+    String encodings = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING);
+    if (encodings != null
+        && status == 200
+        && firstLength >= MIN_COMPRESSED_BYTES
+        && new Preferences(encodings).score("gzip") > 0) {
+      headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+      gzip = Gzip.create();
+    }
+  }
+
+  private ByteBuf encode(byte[] bytes, int length, boolean last) {
+    return gzip == null
+        ? channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length)
+        : Unpooled.wrappedBuffer(gzip.compress(bytes, length, last));
+  }
+
+  private static final class Gzip extends GZIPOutputStream {
+    private final ByteArrayOutputStream compressed;
+
+    private Gzip(ByteArrayOutputStream compressed) throws IOException {
+      super(compressed, 8192);
+      this.compressed = compressed;
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+
+    static Gzip create() {
+      try {
+        return new Gzip(new ByteArrayOutputStream());
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+    }
+
+    byte[] compress(byte[] bytes, int length, boolean last) {
+      try {
+        write(bytes, 0, length);
+        if (last) {
+          close();
+        }
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      }
+      byte[] part = compressed.toByteArray();
+      compressed.reset();
+      return part;
+    }
+
+    void release() {
+      def.end();
+    }
+  }
+}

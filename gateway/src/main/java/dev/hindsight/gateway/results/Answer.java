@@ -1,0 +1,101 @@
+package dev.hindsight.gateway.results;
+
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Response;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.wire.Fiber;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer on its way to the client. Its first mebibyte is held back, so that a small answer is
+ * sent whole or not at all, and so that the query may start again on another plan.
+ */
+public abstract sealed class Answer implements ResultSink
+    permits SolutionAnswer, QuadAnswer, GraphAnswer {
+  private static final int HELD_BYTES = 1 << 20;
+  private static final int PART_BYTES = 128 << 10;
+  private static final AsciiString PLAN = AsciiString.cached("Hindsight-Plan");
+  private static final AsciiString PLAN_SOURCE = AsciiString.cached("Hindsight-Plan-Source");
+  private static final List<AsciiString> SOURCES =
+      Stream.of(PlanSource.values())
+          .map(source -> AsciiString.cached(source.name().toLowerCase(Locale.ROOT)))
+          .toList();
+
+  private final Exchange exchange;
+  private final Format format;
+  private @Nullable Output output;
+  private int sendAtBytes = HELD_BYTES;
+  private long count;
+
+  Answer(Exchange exchange, Format format) {
+    this.exchange = exchange;
+    this.format = format;
+  }
+
+  abstract void start(Output out);
+
+  abstract void end(Output out);
+
+  @Override
+  public final void plan(String id, PlanSource source) {
+    exchange.response().header(PLAN, id).header(PLAN_SOURCE, SOURCES.get(source.ordinal()));
+  }
+
+  @Override
+  public boolean reset() {
+    if (exchange.response().isCommitted()) {
+      return false;
+    }
+    if (output != null) {
+      output.giveBack();
+      output = null;
+    }
+    count = 0;
+    return true;
+  }
+
+  /** The rows or triples so far. */
+  public final long count() {
+    return count;
+  }
+
+  /** Sends what is left. Call it only if the query has succeeded. */
+  public final void finish() {
+    Output out = output();
+    end(out);
+    exchange.check();
+    response().end(200, out.bytes(), out.length());
+    out.giveBack();
+  }
+
+  /** Taken late, so that a query holds no buffer while it waits for its first rows. */
+  final Output output() {
+    if (output == null) {
+      output = Output.borrow();
+      start(output);
+    }
+    return output;
+  }
+
+  /** Counts a row or a triple that was written, and sends a part if there is enough. */
+  final void wrote(Output out) {
+    count++;
+    if (out.length() >= sendAtBytes) {
+      exchange.check();
+      response().part(out.bytes(), out.length());
+      out.clear();
+      sendAtBytes = PART_BYTES;
+      Fiber.pass();
+    }
+  }
+
+  private Response response() {
+    return exchange.response().header(HttpHeaderNames.CONTENT_TYPE, format.contentType());
+  }
+}

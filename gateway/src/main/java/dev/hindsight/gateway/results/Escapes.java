@@ -1,0 +1,113 @@
+package dev.hindsight.gateway.results;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** How a syntax writes the ASCII characters that cannot stand for themselves. */
+final class Escapes {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  /** Strings of JSON and of N-Triples. */
+  static final Escapes QUOTED =
+      new Escapes(
+          character ->
+              switch (character) {
+                case '"' -> "\\\"";
+                case '\\' -> "\\\\";
+                case '\n' -> "\\n";
+                case '\r' -> "\\r";
+                case '\t' -> "\\t";
+                default -> character < ' ' ? "\\u%04X".formatted(character) : null;
+              });
+
+  static final Escapes IRI =
+      new Escapes(
+          character ->
+              character <= ' ' || "<>\"{}|^`\\".indexOf(character) >= 0
+                  ? "\\u%04X".formatted(character)
+                  : null);
+
+  /** XML has no way to write most control characters; an empty escape stands for that. */
+  static final Escapes XML =
+      new Escapes(
+          character ->
+              switch (character) {
+                case '<' -> "&lt;";
+                case '>' -> "&gt;";
+                case '&' -> "&amp;";
+                case '"' -> "&quot;";
+                case '\n', '\r', '\t' -> "&#" + character + ";";
+                default -> character < ' ' ? "" : null;
+              });
+
+  static final Escapes CSV =
+      new Escapes(
+          character ->
+              switch (character) {
+                case '"' -> "\"\"";
+                case ',', '\n', '\r' -> Character.toString(character);
+                default -> null;
+              });
+
+  private final byte[] @Nullable [] replacements = new byte[256][];
+
+  private Escapes(IntFunction<@Nullable String> rule) {
+    for (int character = 0; character < 128; character++) {
+      String replacement = rule.apply(character);
+      if (replacement != null) {
+        replacements[character] = Output.encode(replacement);
+      }
+    }
+  }
+
+  /** Where the first character to escape is, or the end. */
+  int next(byte[] text, int start, int end) {
+    int at = this == QUOTED ? pastPlainWords(text, start, end) : start;
+    while (at < end && replacements[text[at] & 0xff] == null) {
+      at++;
+    }
+    return at;
+  }
+
+  byte[] of(byte character) {
+    byte[] replacement = requireNonNull(replacements[character]);
+    if (replacement.length == 0) {
+      throw new HindsightException(
+          ErrorCode.NOT_ACCEPTABLE,
+          "XML cannot carry the answer's character U+%04X; ask for another format"
+              .formatted((int) character));
+    }
+    return replacement;
+  }
+
+  /** Skips eight bytes at a time while none is a control character, a quote or a backslash. */
+  private static int pastPlainWords(byte[] text, int start, int end) {
+    if (end - start < Long.BYTES) {
+      return start;
+    }
+    int last = end - Long.BYTES;
+    for (int at = start; at < last; at += Long.BYTES) {
+      if (!isPlain((long) WORDS.get(text, at))) {
+        return at;
+      }
+    }
+    return isPlain((long) WORDS.get(text, last)) ? end : last;
+  }
+
+  private static boolean isPlain(long word) {
+    // Subtracting borrows from a byte's high bit only if it is below the amount subtracted.
+    long borrows =
+        (word - ' ' * ONES) | ((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES);
+    return (borrows & ~word & HIGH_BITS) == 0;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.hindsight.gateway.results;
+
+import dev.hindsight.core.Slice;
+
+/** N-Triples, which is also valid Turtle, N-Quads and TriG. */
+final class LineTriples implements TripleWriter {
+  static Output term(Output out, Slice term) {
+    return switch (term.kind()) {
+      case IRI -> out.put('<').text(term, Escapes.IRI).put('>');
+      case BLANK -> out.put('_').put(':').text(term, Escapes.IRI);
+      case STRING -> quoted(out, term);
+      case LANGUAGE -> quoted(out, term).put('@').qualifier(term, Escapes.IRI);
+      default -> quoted(out, term).put('^').put('^').put('<').qualifier(term, Escapes.IRI).put('>');
+    };
+  }
+
+  static Output quoted(Output out, Slice term) {
+    return out.put('"').text(term, Escapes.QUOTED).put('"');
+  }
+
+  @Override
+  public void triple(Output out, Slice subject, Slice predicate, Slice object, boolean first) {
+    term(out, subject).put(' ');
+    term(out, predicate).put(' ');
+    term(out, object).put(' ').put('.').put('\n');
+  }
+}

@@ -1,0 +1,95 @@
+package dev.hindsight.gateway.results;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Slice;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/** A growing array of text. Each thread keeps a few for its next answers. */
+final class Output {
+  private static final int MAX_SPARES = 16;
+  private static final int MAX_SPARE_BYTES = 1 << 20;
+  private static final ThreadLocal<ArrayDeque<Output>> SPARES =
+      ThreadLocal.withInitial(ArrayDeque::new);
+
+  private byte[] bytes = new byte[32 << 10];
+  private int length;
+
+  static Output borrow() {
+    Output spare = SPARES.get().pollLast();
+    return spare != null ? spare : new Output();
+  }
+
+  static byte[] encode(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  void giveBack() {
+    length = 0;
+    if (bytes.length <= MAX_SPARE_BYTES && SPARES.get().size() < MAX_SPARES) {
+      SPARES.get().addLast(this);
+    }
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int length() {
+    return length;
+  }
+
+  void clear() {
+    length = 0;
+  }
+
+  Output put(char ascii) {
+    reserve(1);
+    bytes[length++] = (byte) ascii;
+    return this;
+  }
+
+  Output put(String text) {
+    return put(encode(text));
+  }
+
+  Output put(byte[] text) {
+    return put(text, 0, text.length);
+  }
+
+  Output put(byte[] text, int start, int end) {
+    reserve(end - start);
+    System.arraycopy(text, start, bytes, length, end - start);
+    length += end - start;
+    return this;
+  }
+
+  /** A term's IRI, label or lexical form. */
+  Output text(Slice term, Escapes escapes) {
+    return escaped(term.array(), term.textOffset(), term.end(), escapes);
+  }
+
+  /** A term's language tag or datatype. */
+  Output qualifier(Slice term, Escapes escapes) {
+    return term.kind().isQualified()
+        ? escaped(term.array(), term.offset() + 1, term.textOffset() - 1, escapes)
+        : put(requireNonNull(term.kind().datatype()));
+  }
+
+  Output escaped(byte[] text, int start, int end, Escapes escapes) {
+    int plain = start;
+    for (int at = escapes.next(text, start, end); at < end; at = escapes.next(text, plain, end)) {
+      put(text, plain, at).put(escapes.of(text[at]));
+      plain = at + 1;
+    }
+    return put(text, plain, end);
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, Math.addExact(length, more)));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Grant;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.learning.Learner;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Shapes and their plans, running queries, and tokens. */
+record AdminRoutes(Learner learner) {
+  private static final long USUAL_SEARCH_MILLIS = 30_000;
+
+  /** History holds every user's queries, so it is for administrators of the whole cluster. */
+  void shapes(Call call) {
+    Exchange exchange = call.exchange();
+    call.rights().requireAdmin();
+    List<String> path = Route.segments(exchange, 2);
+    if (path.size() == 2 || path.equals(List.of("regret"))) {
+      exchange.allow("POST");
+    } else {
+      exchange.allow("GET", "HEAD");
+    }
+    Object answer;
+    if (path.isEmpty()) {
+      answer = learner.shapes();
+    } else if (path.equals(List.of("regret"))) {
+      long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
+      answer = learner.regret((int) Math.ceilDiv(millis, 1000));
+    } else if (path.size() == 1) {
+      answer = learner.shape(path.getFirst());
+    } else {
+      answer =
+          switch (path.getLast()) {
+            case "pin" -> learner.pin(path.getFirst(), call.parameters().required("plan"));
+            case "forget" -> learner.forget(path.getFirst());
+            default -> throw Route.notFound(exchange);
+          };
+    }
+    exchange.response().json(200, answer);
+  }
+
+  static void queries(Call call) {
+    Exchange exchange = call.exchange();
+    List<String> path = Route.segments(exchange, 1);
+    Map<String, Call> visible = call.backend().running().visibleTo(call);
+    if (path.isEmpty()) {
+      exchange.allow("GET", "HEAD");
+      List<?> listed = visible.values().stream().map(Call::describe).toList();
+      exchange.response().json(200, Map.of("queries", listed));
+      return;
+    }
+    exchange.allow("DELETE");
+    Call victim = visible.get(path.getFirst());
+    if (victim == null) {
+      throw Route.notFound(exchange);
+    }
+    victim.cancel();
+    exchange.response().json(200, Map.of("cancelled", path.getFirst()));
+  }
+
+  static void tokens(Call call) {
+    Exchange exchange = call.exchange();
+    Tokens tokens = call.backend().tokens();
+    Rights rights = call.rights();
+    rights.require(rights.admin() != 0, "administer a store");
+    List<String> path = Route.segments(exchange, 1);
+    if (!path.isEmpty()) {
+      exchange.allow("DELETE");
+      tokens.revoke(rights, call.catalog(), path.getFirst());
+      exchange.response().json(200, Map.of("revoked", path.getFirst()));
+      return;
+    }
+    exchange.allow("GET", "HEAD", "POST");
+    if (exchange.method().equals("POST")) {
+      Grant grant = grantOf(exchange.bytes());
+      Catalog catalog = call.renewCatalog();
+      String secret = tokens.create(call.rights(), catalog, grant);
+      exchange.response().json(201, Json.object("name", grant.name(), "token", secret));
+    } else {
+      exchange.response().json(200, Map.of("tokens", tokens.list(rights, call.catalog())));
+    }
+  }
+
+  private static Grant grantOf(byte[] json) {
+    try {
+      Grant grant = Json.read(json, Grant.class);
+      if (grant != null) {
+        return grant;
+      }
+    } catch (IOException _) {
+      // Refused below.
+    }
+    throw new HindsightException(
+        ErrorCode.BAD_REQUEST,
+        "the body must be JSON with a 'name', and lists of stores as 'read', 'write' or 'admin'");
+  }
+}

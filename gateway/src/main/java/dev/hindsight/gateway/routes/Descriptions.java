@@ -1,0 +1,96 @@
+package dev.hindsight.gateway.routes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.gateway.results.Format;
+import dev.hindsight.gateway.results.GraphAnswer;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.sparql.ParsedQuery;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** DESCRIBE: each resource's triples, and those of the blank nodes that they lead to. */
+final class Descriptions implements ResultSink {
+  private static final int MAX_RESOURCES = 1_000_000;
+
+  private final GraphAnswer answer;
+  private final Set<Term> seen = new HashSet<>();
+  private List<Term> next = new ArrayList<>();
+
+  private Descriptions(GraphAnswer answer) {
+    this.answer = answer;
+  }
+
+  static Answer answer(Call call, ParsedQuery parsed, Query query) {
+    GraphAnswer answer =
+        new GraphAnswer(call.exchange(), Format.chosenBy(call.exchange(), true), List.of());
+    Descriptions descriptions = new Descriptions(answer);
+    call.backend().runner().run(query, descriptions);
+    parsed.described().forEach(descriptions::want);
+    descriptions.describe(new Lookups(call, null), query.dataset());
+    return answer;
+  }
+
+  private void describe(Lookups lookups, Dataset dataset) {
+    while (!next.isEmpty()) {
+      List<Term> subjects = next;
+      next = new ArrayList<>();
+      lookups.triplesOf(
+          subjects,
+          dataset,
+          triple -> {
+            Term object = requireNonNull(triple[2]);
+            answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+            if (object.kind() == TermKind.BLANK) {
+              want(object);
+            }
+          });
+    }
+  }
+
+  private void want(Term resource) {
+    if (!resource.kind().isLiteral() && seen.add(resource)) {
+      next.add(resource);
+    }
+    if (seen.size() > MAX_RESOURCES) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "DESCRIBE is over the limit of a million resources");
+    }
+  }
+
+  @Override
+  public void plan(String id, PlanSource source) {
+    answer.plan(id, source);
+  }
+
+  @Override
+  public void rows(int[][] columns, int count, Terms terms) {
+    for (int[] column : columns) {
+      for (int row = 0; row < count; row++) {
+        if (column[row] != Terms.UNBOUND) {
+          want(terms.term(column[row]));
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean reset() {
+    seen.clear();
+    next.clear();
+    return true;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.gateway.results.Format;
+import dev.hindsight.gateway.results.GraphAnswer;
+import dev.hindsight.gateway.results.QuadAnswer;
+import dev.hindsight.gateway.write.Commits;
+import dev.hindsight.gateway.write.Upload;
+import dev.hindsight.rdf.TermRules;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The Graph Store Protocol, the export of every graph, and bulk loads. */
+final class GraphRoutes {
+  private GraphRoutes() {}
+
+  static void load(Call call) {
+    Exchange exchange = call.exchange();
+    Route.segments(exchange, 0);
+    exchange.allow("POST");
+    Commits commits = beginUpload(call);
+    Term graph = Objects.requireNonNullElse(graphOf(call), commits.store().graph());
+    exchange.response().json(200, Upload.run(call, commits, graph, false, null));
+  }
+
+  static void data(Call call) {
+    call.exchange().allow("GET", "HEAD", "PUT", "POST", "DELETE");
+    switch (call.exchange().method()) {
+      case "PUT", "POST" -> upload(call);
+      case "DELETE" -> delete(call);
+      default -> read(call);
+    }
+  }
+
+  /** The graph that the request's path or parameters name, if any. */
+  private static @Nullable Term graphOf(Call call) {
+    Exchange exchange = call.exchange();
+    String named = call.parameters().one("graph");
+    boolean direct = !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
+    boolean usual = call.parameters().one("default") != null;
+    if ((named != null ? 1 : 0) + (direct ? 1 : 0) + (usual ? 1 : 0) > 1) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "the request names two graphs");
+    }
+    if (direct || named != null) {
+      return TermRules.iri(named != null ? named : exchange.origin() + exchange.path());
+    }
+    String store = call.parameters().one("store");
+    if (store != null) {
+      return TermRules.iri(Store.GRAPH_PREFIX + store);
+    }
+    return usual ? call.catalog().layout().store(0).graph() : null;
+  }
+
+  private static Term requiredGraph(Call call) {
+    Term graph = graphOf(call);
+    if (graph == null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "name a graph, with ?graph=IRI, ?store=NAME or ?default");
+    }
+    return graph;
+  }
+
+  /** A store's own graph always exists, and any other while it holds a triple. */
+  private static boolean exists(Call call, Term graph) {
+    int home = call.catalog().home(graph);
+    return home >= 0
+        && call.rights().canRead(home)
+        && (graph.equals(call.catalog().layout().store(home).graph())
+            || new Lookups(call, null).hasTriples(graph));
+  }
+
+  private static void requireExisting(Call call, Term graph) {
+    if (!exists(call, graph)) {
+      throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
+    }
+  }
+
+  private static void read(Call call) {
+    Exchange exchange = call.exchange();
+    boolean all = call.parameters().one("all") != null;
+    call.enter(Admission.Kind.LIGHT, description(call), Upload.USUAL_TIMEOUT_MILLIS);
+    exchange.response().header(Call.VERSION, call.catalog().version());
+    Term graph = all ? null : requiredGraph(call);
+    if (graph != null) {
+      requireExisting(call, graph);
+    }
+    Answer answer =
+        graph == null
+            ? new QuadAnswer(exchange)
+            : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
+    if (exchange.method().equals("GET")) {
+      call.moveTo(Admission.Kind.HEAVY);
+      new Lookups(call, null)
+          .run(
+              graph == null ? Lookups.allQuads() : Lookups.allTriples(),
+              graph == null ? Dataset.EVERYTHING : Lookups.only(graph),
+              answer);
+    }
+    answer.finish();
+  }
+
+  private static void delete(Call call) {
+    Exchange exchange = call.exchange();
+    call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
+    Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
+    Term graph = requiredGraph(call);
+    long version =
+        commits.unlessRepeated(
+            () -> {
+              requireExisting(call, graph);
+              return commits.commit(Write.of(List.of(graph), List.of(), List.of()));
+            });
+    exchange.response().json(200, Map.of("version", version));
+  }
+
+  private static void upload(Call call) {
+    Exchange exchange = call.exchange();
+    boolean replacing = exchange.method().equals("PUT");
+    Commits commits = beginUpload(call);
+    Term graph = replacing ? requiredGraph(call) : graphOf(call);
+    if (graph == null) {
+      graph = TermRules.iri(exchange.origin() + "/data/" + UUID.randomUUID());
+      exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
+    }
+    int status = exists(call, graph) ? 200 : 201;
+    String base = graph.text().startsWith("http") ? graph.text() : null;
+    exchange.response().json(status, Upload.run(call, commits, graph, replacing, base));
+  }
+
+  private static Commits beginUpload(Call call) {
+    Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
+    call.enter(Admission.Kind.LOAD, description(call), Upload.USUAL_TIMEOUT_MILLIS);
+    call.renewCatalog();
+    return commits;
+  }
+
+  private static String description(Call call) {
+    return call.exchange().method() + " " + call.exchange().target();
+  }
+}

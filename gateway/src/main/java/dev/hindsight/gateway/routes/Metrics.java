@@ -1,0 +1,140 @@
+package dev.hindsight.gateway.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.wire.Fiber;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * Prometheus metrics. Labels are routes, statuses, lanes and stores, so their number is bounded.
+ */
+public final class Metrics {
+  private static final double[] SECONDS = {
+    0.001, 0.0025, 0.005, 0.01, 0.02, 0.04, 0.1, 0.25, 1, 5, 30, 300
+  };
+
+  private final Admission admission;
+  private final Readiness readiness;
+  private final Supplier<Map<String, Number>> learning;
+  private final Counter failures =
+      Counter.builder()
+          .name("hindsight_request_failures_total")
+          .help("Requests that ended in an error, by its code.")
+          .labelNames("route", "code")
+          .withoutExemplars()
+          .build();
+  private final Histogram durations =
+      Histogram.builder()
+          .name("hindsight_request_seconds")
+          .help("Time from the arrival of a successful request to its last byte.")
+          .labelNames("route")
+          .classicOnly()
+          .classicUpperBounds(SECONDS)
+          .withoutExemplars()
+          .build();
+  private final List<DistributionDataPoint> durationsByRoute =
+      Stream.of(Route.values()).map(route -> durations.labelValues(route.label())).toList();
+
+  /** The supplier's keys are names with their labels, as the text format writes them. */
+  public Metrics(Admission admission, Readiness readiness, Supplier<Map<String, Number>> learning) {
+    this.admission = admission;
+    this.readiness = readiness;
+    this.learning = learning;
+  }
+
+  void record(Route route, Exchange exchange) {
+    ErrorCode failure = exchange.failure();
+    if (failure == null) {
+      durationsByRoute
+          .get(route.ordinal())
+          .observe((System.nanoTime() - exchange.arrivalNanos()) / 1e9);
+    } else {
+      failures.labelValues(route.label(), failure.name()).inc();
+    }
+  }
+
+  void serve(Call call) {
+    Route.segments(call.exchange(), 0);
+    call.exchange().allow("GET", "HEAD");
+    call.rights().require(call.rights().read() == Rights.ALL, "read every store");
+    PrometheusRegistry registry = new PrometheusRegistry();
+    registry.register(failures);
+    registry.register(durations);
+    addCluster(registry, Fiber.await(readiness.survey()));
+    addLanes(registry, "running", Lane::running);
+    addLanes(registry, "waiting", Lane::waiting);
+    gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")
+        .set((double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+    new TreeMap<>(learning.get())
+        .forEach((name, value) -> text.writeBytes((name + " " + value + "\n").getBytes(UTF_8)));
+    call.exchange()
+        .response()
+        .send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static void addCluster(PrometheusRegistry registry, Readiness.Survey survey) {
+    Catalog catalog = survey.catalog();
+    gauge(registry, "ready", "Whether /ready succeeds.").set(survey.problem() == null ? 1 : 0);
+    gauge(registry, "ledger_up", "Whether the ledger answers.").set(catalog == null ? 0 : 1);
+    if (catalog != null) {
+      gauge(registry, "version", "The newest committed version.").set((double) catalog.version());
+    }
+    Gauge readable = gauge(registry, "store_readable", "Whether each shard answers.", "store");
+    Gauge writable =
+        gauge(registry, "store_writable", "Whether each shard has a majority.", "store");
+    Gauge voters = gauge(registry, "store_voters", "Serving voters of the worst shard.", "store");
+    for (Store store : survey.stores()) {
+      readable.labelValues(store.name()).set(survey.isReadable(store) ? 1 : 0);
+      writable.labelValues(store.name()).set(survey.isWritable(store) ? 1 : 0);
+      voters.labelValues(store.name()).set(survey.servingVoters(store));
+    }
+  }
+
+  private void addLanes(PrometheusRegistry registry, String state, ToDoubleFunction<Lane> count) {
+    Gauge gauge = gauge(registry, "requests_" + state, "Requests that are " + state + ".", "lane");
+    for (Admission.Kind kind : Admission.Kind.values()) {
+      gauge
+          .labelValues(kind.name().toLowerCase(Locale.ROOT))
+          .set(admission.lanes(kind).mapToDouble(count).sum());
+    }
+  }
+
+  private static Gauge gauge(
+      PrometheusRegistry registry, String name, String help, String... labels) {
+    return Gauge.builder()
+        .name("hindsight_" + name)
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.hindsight.gateway.routes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out, by asking them, whether the ledger and the replicas can answer. */
+public final class Readiness {
+  private static final long PROBE_MILLIS = 1000;
+
+  /**
+   * What one round of asking found.
+   *
+   * @param catalog null if the ledger did not answer
+   * @param applied by shard, the version that each of its serving replicas has applied
+   */
+  record Survey(@Nullable Catalog catalog, Map<Integer, Map<String, Long>> applied) {
+    /** The fewest serving voters that any of a store's shards has. */
+    int servingVoters(Store store) {
+      return shards(store).mapToInt(this::servingVoters).min().orElse(0);
+    }
+
+    boolean isReadable(Store store) {
+      return shards(store).noneMatch(shard -> serving(shard).isEmpty());
+    }
+
+    boolean isWritable(Store store) {
+      return shards(store).allMatch(shard -> servingVoters(shard) >= shard.majority());
+    }
+
+    List<Store> stores() {
+      return catalog == null ? List.of() : catalog.layout().stores();
+    }
+
+    @Nullable String problem() {
+      if (catalog == null) {
+        return "the ledger is unreachable";
+      }
+      String down =
+          stores().stream()
+              .filter(store -> !isReadable(store) || !isWritable(store))
+              .map(
+                  store ->
+                      store.name() + (isReadable(store) ? " takes no writes" : " is unreachable"))
+              .collect(Collectors.joining("; store "));
+      return down.isEmpty() ? null : "store " + down;
+    }
+
+    private Stream<Shard> shards(Store store) {
+      return requireNonNull(catalog).layout().shardsOf(store.id()).stream();
+    }
+
+    private Map<String, Long> serving(Shard shard) {
+      return applied.getOrDefault(shard.id(), Map.of());
+    }
+
+    private int servingVoters(Shard shard) {
+      return (int) shard.voters().stream().filter(serving(shard)::containsKey).count();
+    }
+  }
+
+  private final Network network;
+  private final LedgerClient ledger;
+  private CompletableFuture<Survey> round =
+      CompletableFuture.completedFuture(new Survey(null, Map.of()));
+
+  public Readiness(Network network, LedgerClient ledger) {
+    this.network = network;
+    this.ledger = ledger;
+  }
+
+  /** Whether every store takes reads and writes. It never fails. */
+  public CompletableFuture<Boolean> isReady() {
+    return survey().thenApply(survey -> survey.problem() == null);
+  }
+
+  /** Callers share a round that is under way, so asking often costs the cluster little. */
+  synchronized CompletableFuture<Survey> survey() {
+    if (round.isDone()) {
+      round =
+          ledger.snapshot().thenCompose(this::probe).exceptionally(_ -> new Survey(null, Map.of()));
+    }
+    return round;
+  }
+
+  private CompletableFuture<Survey> probe(Catalog catalog) {
+    Map<Integer, Map<String, Long>> applied = new HashMap<>();
+    List<CompletableFuture<?>> probes = new ArrayList<>();
+    for (Shard shard : catalog.layout().shards()) {
+      Map<String, Long> versions = new ConcurrentHashMap<>();
+      applied.put(shard.id(), versions);
+      for (String node : shard.retired() ? List.<String>of() : shard.nodes()) {
+        probes.add(
+            network
+                .call(
+                    node,
+                    Service.REPLICA,
+                    new ReplicaRequest.Probe().encode(shard.id()),
+                    PROBE_MILLIS)
+                .handle(
+                    (reply, failure) ->
+                        failure == null
+                            && versions.put(node, new Decoder(reply).number()) == null));
+      }
+    }
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new Survey(catalog, applied));
+  }
+
+  void serveStores(Call call) {
+    Route.segments(call.exchange(), 0);
+    call.exchange().allow("GET", "HEAD");
+    Rights rights = call.rights();
+    Survey survey = Fiber.await(survey());
+    Catalog catalog = survey.catalog();
+    if (catalog == null) {
+      throw new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is unreachable");
+    }
+    List<?> stores =
+        survey.stores().stream()
+            .filter(store -> rights.canRead(store.id()))
+            .map(
+                store ->
+                    Json.object(
+                        "name", store.name(),
+                        "graph", store.graph().text(),
+                        "readable", survey.isReadable(store),
+                        "writable", survey.isWritable(store),
+                        "shards",
+                            survey
+                                .shards(store)
+                                .map(shard -> describe(shard, catalog, survey))
+                                .toList()))
+            .toList();
+    call.exchange()
+        .response()
+        .json(200, Json.object("version", catalog.version(), "stores", stores));
+  }
+
+  private static Map<String, Object> describe(Shard shard, Catalog catalog, Survey survey) {
+    long last = catalog.lastCommit(shard.id());
+    List<Object> replicas = new ArrayList<>();
+    for (String node : shard.nodes()) {
+      Long applied = survey.serving(shard).get(node);
+      Map<String, Object> replica =
+          Json.object(
+              "node", node, "voter", shard.voters().contains(node), "serving", applied != null);
+      if (applied != null) {
+        replica.put("lag", Math.max(0, last - applied));
+      }
+      replicas.add(replica);
+    }
+    return Json.object("shard", shard.id(), "lastCommit", last, "replicas", replicas);
+  }
+}

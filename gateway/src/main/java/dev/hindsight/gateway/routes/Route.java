@@ -1,0 +1,64 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.http.Exchange;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The first segment of a path. */
+enum Route {
+  SPARQL,
+  UPDATE,
+  DATA,
+  LOAD,
+  EXPLAIN,
+  SHAPES,
+  QUERIES,
+  TOKENS,
+  STORES,
+  METRICS,
+  HEALTH,
+  READY,
+  /** Every other path. */
+  CONSOLE;
+
+  private static final Map<String, Route> BY_PATH =
+      Stream.of(values()).collect(Collectors.toMap(route -> "/" + route.label(), route -> route));
+
+  static Route of(String path) {
+    int end = path.indexOf('/', 1);
+    return BY_PATH.getOrDefault(end < 0 ? path : path.substring(0, end), CONSOLE);
+  }
+
+  /** The segments after the first. There may be at most so many. */
+  static List<String> segments(Exchange exchange, int most) {
+    String path = exchange.path();
+    int end = path.indexOf('/', 1);
+    List<String> rest =
+        end < 0 || end == path.length() - 1
+            ? List.of()
+            : List.of(path.substring(end + 1).split("/"));
+    if (rest.size() > most) {
+      throw notFound(exchange);
+    }
+    return rest;
+  }
+
+  static HindsightException notFound(Exchange exchange) {
+    return new HindsightException(ErrorCode.NOT_FOUND, "there is nothing at " + exchange.path());
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean writes(String method) {
+    return (this == UPDATE || this == DATA || this == LOAD)
+        && !method.equals("GET")
+        && !method.equals("HEAD");
+  }
+}

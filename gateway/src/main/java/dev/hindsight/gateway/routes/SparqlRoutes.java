@@ -1,0 +1,148 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.gateway.results.Format;
+import dev.hindsight.gateway.results.GraphAnswer;
+import dev.hindsight.gateway.results.SolutionAnswer;
+import dev.hindsight.gateway.write.Updates;
+import dev.hindsight.learning.Learner;
+import dev.hindsight.query.Query;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import io.netty.util.AsciiString;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The SPARQL 1.1 Protocol, and {@code /explain}, which takes a query in the same ways. */
+record SparqlRoutes(Learner learner) {
+  private static final String QUERY_TYPE = "application/sparql-query";
+  private static final String UPDATE_TYPE = "application/sparql-update";
+  private static final AsciiString SHAPE = AsciiString.cached("Hindsight-Shape");
+  private static final Logger SLOW_LOG = LoggerFactory.getLogger("slow-queries");
+  private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final AtomicLong LAST_LOGGED_NANOS = new AtomicLong(System.nanoTime());
+
+  void handle(Route route, Call call) {
+    Exchange exchange = call.exchange();
+    Route.segments(exchange, 0);
+    if (route == Route.UPDATE) {
+      exchange.allow("POST");
+    } else {
+      exchange.allow("GET", "POST", "HEAD");
+    }
+    boolean posted = exchange.method().equals("POST");
+    String type = posted ? exchange.mediaType() : "";
+    if (type.equals(UPDATE_TYPE)) {
+      exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+    } else if (posted && !type.equals(QUERY_TYPE) && !type.equals(Exchange.FORM)) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+          "the Content-Type must be %s, %s or %s"
+              .formatted(QUERY_TYPE, UPDATE_TYPE, Exchange.FORM));
+    }
+    byte[] body = exchange.bytes();
+    if (type.equals(Exchange.FORM)) {
+      exchange.addForm(body);
+    }
+    String query = text(exchange, "query", type.equals(QUERY_TYPE) ? body : null);
+    String update = text(exchange, "update", type.equals(UPDATE_TYPE) ? body : null);
+    if (query != null && update == null && route != Route.UPDATE) {
+      query(call, query, route == Route.EXPLAIN);
+    } else if (update != null && query == null && route != Route.EXPLAIN) {
+      update(call, update);
+    } else if (query == null && update == null && route == Route.SPARQL && !posted) {
+      ServiceDescription.serve(call);
+    } else {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "the request must hold one " + (route == Route.UPDATE ? "update" : "query"));
+    }
+  }
+
+  private static @Nullable String text(Exchange exchange, String name, byte @Nullable [] body) {
+    String parameter = exchange.parameters().one(name);
+    if (body != null && parameter != null) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "the " + name + " is given twice");
+    }
+    String text = body != null ? exchange.text(body) : parameter;
+    return text != null && text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  private static void update(Call call, String text) {
+    Exchange exchange = call.exchange();
+    exchange.allow("POST");
+    exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+    call.enter(Admission.Kind.WRITE, text, Call.USUAL_TIMEOUT_MILLIS);
+    long version = Updates.run(call, text);
+    exchange.response().json(200, Map.of("version", version));
+  }
+
+  private void query(Call call, String text, boolean explaining) {
+    Exchange exchange = call.exchange();
+    call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
+    ParsedQuery parsed = call.parse(text, () -> Queries.parse(text, null));
+    Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
+    Query query = call.query(parsed, given != null ? given : parsed.dataset(), null);
+    exchange
+        .response()
+        .header(Call.VERSION, query.catalog().version())
+        .header(SHAPE, parsed.shape().id());
+    boolean runs = !explaining || call.parameters().flag("analyze");
+    if (runs && learner.predictedMicros(query) > Admission.HEAVY_MICROS) {
+      call.moveTo(Admission.Kind.HEAVY);
+    }
+    if (explaining) {
+      exchange.response().json(200, learner.explain(query, runs));
+      return;
+    }
+    try {
+      answer(call, parsed, query).finish();
+    } finally {
+      logIfSlow(call);
+    }
+  }
+
+  private Answer answer(Call call, ParsedQuery parsed, Query query) {
+    Exchange exchange = call.exchange();
+    if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
+      return Descriptions.answer(call, parsed, query);
+    }
+    boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
+    Format format = Format.chosenBy(exchange, graph);
+    Answer answer =
+        graph
+            ? new GraphAnswer(exchange, format, parsed.template())
+            : new SolutionAnswer(
+                exchange,
+                format,
+                parsed.form() == ParsedQuery.Form.ASK ? null : parsed.variables());
+    learner.run(query, answer);
+    return answer;
+  }
+
+  /** At most ten lines a second, and no text, since constants may be confidential. */
+  private static void logIfSlow(Call call) {
+    long now = System.nanoTime();
+    long nanos = now - call.exchange().arrivalNanos();
+    if (nanos > SLOW_NANOS) {
+      long last = LAST_LOGGED_NANOS.get();
+      if (now - last > SLOW_NANOS / 20 && LAST_LOGGED_NANOS.compareAndSet(last, now)) {
+        SLOW_LOG.info(
+            "{} ms, shape {}, client {}",
+            TimeUnit.NANOSECONDS.toMillis(nanos),
+            call.shape(),
+            call.exchange().client().getHostAddress());
+      }
+    }
+  }
+}

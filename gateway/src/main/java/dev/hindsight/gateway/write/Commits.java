@@ -1,0 +1,162 @@
+package dev.hindsight.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.Secrets;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.wire.Fiber;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What every kind of write shares: its default store, its key, the caller's rights, the commit. */
+public final class Commits {
+  private static final int MAX_KEY_CHARACTERS = 1024;
+
+  private final Call call;
+  private final Store store;
+  private final String key;
+
+  /**
+   * Refuses a caller who may not write at all.
+   *
+   * @param content tells this request from another with the same idempotency key
+   */
+  public Commits(Call call, Supplier<String> content) {
+    this.call = call;
+    call.rights().require(call.rights().write() != 0, "write");
+    String named = call.parameters().one("store");
+    Catalog known = call.backend().ledger().latest();
+    // A store's id and name never change, so any catalog that has the store will do.
+    boolean usable = known != null && (named == null || known.layout().store(named) != null);
+    Layout layout = (usable ? requireNonNull(known) : call.catalog()).layout();
+    store = named == null ? layout.store(0) : call.rights().writableStore(layout, named);
+    key = idempotencyKey(call, content);
+  }
+
+  /** Describes a request whose body is a stream, as well as can be done before reading it. */
+  public static String outlineOf(Exchange exchange) {
+    return List.of(
+            exchange.method(),
+            exchange.path(),
+            exchange.parameters().all("store"),
+            exchange.parameters().all("graph"),
+            exchange.parameters().all("delete"),
+            exchange.mediaType().startsWith("multipart/")
+                ? ""
+                : exchange.headerList(HttpHeaderNames.CONTENT_LENGTH))
+        .toString();
+  }
+
+  private static String idempotencyKey(Call call, Supplier<String> content) {
+    String given = call.exchange().header("Idempotency-Key");
+    if (given == null) {
+      return "";
+    }
+    if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
+    }
+    return Secrets.hash(call.identity() + " " + given).substring(0, 32)
+        + " "
+        + Secrets.hash(content.get()).substring(0, 16);
+  }
+
+  /** Where triples with no graph go, and the home of new graphs. */
+  public Store store() {
+    return store;
+  }
+
+  /**
+   * Runs a write and returns its version. If it fails because it has been applied already, as a
+   * second MOVE would, the first one's version stands.
+   */
+  public long unlessRepeated(LongSupplier write) {
+    try {
+      return write.getAsLong();
+    } catch (HindsightException failure) {
+      boolean ofTheData = failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus();
+      if (!key.isEmpty()
+          && ofTheData
+          && Fiber.await(call.backend().ledger().submit(new Command.Recall(key)))
+              instanceof Outcome.Duplicate(long version)) {
+        call.exchange().response().header(Call.VERSION, version);
+        return version;
+      }
+      throw failure;
+    }
+  }
+
+  Write prepare(Write write) {
+    return write.withNewGraphStore(store.name()).withIdempotencyKey(key);
+  }
+
+  /**
+   * Checks the caller's right to each graph. New ones are tied to the store that was checked, in
+   * case another write gives them a home first.
+   */
+  Write authorize(Write write, Supplier<Stream<Term>> graphs) {
+    Rights rights = call.rights();
+    if (rights.write() == Rights.ALL) {
+      return write;
+    }
+    Map<Term, String> homes = new HashMap<>(write.homes());
+    for (Term graph : graphs.get().distinct().toList()) {
+      rights.requireWrite(call.catalog(), graph, store);
+      if (call.catalog().home(graph) < 0) {
+        homes.put(graph, store.name());
+      }
+    }
+    return write.withHomes(homes);
+  }
+
+  /** Checks and commits a write, and returns its version. */
+  public long commit(Write write) {
+    Write allowed =
+        authorize(
+            prepare(write),
+            () ->
+                Stream.of(
+                        write.clearedGraphs().stream(),
+                        write.homes().keySet().stream(),
+                        write.deletes().stream().map(Quad::graph),
+                        write.inserts().stream().map(Quad::graph))
+                    .flatMap(graphs -> graphs));
+    return decide(() -> call.backend().writer().write(allowed));
+  }
+
+  /** Starts a commit and waits for its end, deadline or not: only then is its outcome known. */
+  long decide(Supplier<CompletableFuture<Long>> commit) {
+    Exchange exchange = call.exchange();
+    exchange.check();
+    exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    try {
+      long version = Fiber.await(commit.get());
+      exchange.response().header(Call.VERSION, version);
+      return version;
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN
+          && failure.code() != ErrorCode.INTERNAL) {
+        exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+      }
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.BlankLabels;
+import dev.hindsight.rdf.Nodes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
+
+/** The quads of a DELETE or INSERT clause, or of a DATA block, ready to be filled in. */
+final class Template {
+  /** Stands as the graph of a triple that names none. No IRI is empty. */
+  static final Term NO_GRAPH = Term.iri("");
+
+  private sealed interface Place {}
+
+  private record Fixed(Term term) implements Place {}
+
+  private record Column(int index) implements Place {}
+
+  private record Fresh(int number) implements Place {}
+
+  private final List<Place[]> quads = new ArrayList<>();
+  private final Map<Node, Integer> blanks = new HashMap<>();
+  private final String blankPrefix = BlankLabels.freshPrefix();
+  private long solutions;
+
+  /** The template's variables are added to the list, whose order is that of a solution. */
+  Template(List<org.apache.jena.sparql.core.Quad> source, Term usualGraph, List<String> variables) {
+    for (var quad : source) {
+      quads.add(
+          new Place[] {
+            place(quad.getSubject(), variables),
+            place(quad.getPredicate(), variables),
+            place(quad.getObject(), variables),
+            quad.isDefaultGraph() ? new Fixed(usualGraph) : place(quad.getGraph(), variables)
+          });
+    }
+  }
+
+  private Place place(Node node, List<String> variables) {
+    if (node.isVariable()) {
+      if (!variables.contains(node.getName())) {
+        variables.add(node.getName());
+      }
+      return new Column(variables.indexOf(node.getName()));
+    }
+    return node.isBlank()
+        ? new Fresh(blanks.computeIfAbsent(node, _ -> blanks.size()))
+        : new Fixed(Nodes.term(node));
+  }
+
+  /** Fills in one solution. As SPARQL says, what is unbound or not RDF is left out. */
+  void fill(@Nullable Term[] solution, Consumer<Quad> filled) {
+    for (Place[] places : quads) {
+      Term subject = term(places[0], solution);
+      Term predicate = term(places[1], solution);
+      Term object = term(places[2], solution);
+      Term graph = term(places[3], solution);
+      if (subject != null
+          && predicate != null
+          && object != null
+          && graph != null
+          && !subject.kind().isLiteral()
+          && predicate.kind() == TermKind.IRI
+          && !graph.kind().isLiteral()) {
+        filled.accept(new Quad(subject, predicate, object, graph));
+      }
+    }
+    solutions++;
+  }
+
+  private @Nullable Term term(Place place, @Nullable Term[] solution) {
+    return switch (place) {
+      case Fixed(Term term) -> term;
+      case Column(int index) -> solution[index];
+      case Fresh(int number) -> Term.blank(blankPrefix + solutions + "_" + number);
+    };
+  }
+}

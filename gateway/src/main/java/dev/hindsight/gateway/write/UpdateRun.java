@@ -1,0 +1,359 @@
+package dev.hindsight.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.Nodes;
+import dev.hindsight.rdf.QuadSink;
+import dev.hindsight.rdf.Syntax;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.DataUpdates;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.modify.request.Target;
+import org.apache.jena.sparql.modify.request.UpdateAdd;
+import org.apache.jena.sparql.modify.request.UpdateBinaryOp;
+import org.apache.jena.sparql.modify.request.UpdateCreate;
+import org.apache.jena.sparql.modify.request.UpdateData;
+import org.apache.jena.sparql.modify.request.UpdateDataInsert;
+import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
+import org.apache.jena.sparql.modify.request.UpdateDropClear;
+import org.apache.jena.sparql.modify.request.UpdateLoad;
+import org.apache.jena.sparql.modify.request.UpdateModify;
+import org.apache.jena.sparql.modify.request.UpdateMove;
+import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementNamedGraph;
+import org.apache.jena.sparql.syntax.ElementPathBlock;
+import org.apache.jena.update.Update;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at an update: applies its operations, in order, to its pending changes. */
+final class UpdateRun {
+  private static final int QUADS_PER_SLICE = 2048;
+  private static final String ACCEPT =
+      Stream.of(Syntax.values()).map(Syntax::mediaType).collect(Collectors.joining(", "));
+
+  private final Call call;
+  private final Store store;
+  private final Pending pending;
+  private final Lookups lookups;
+  private int handled;
+
+  UpdateRun(Call call, Store store, Pending pending) {
+    this.call = call;
+    this.store = store;
+    this.pending = pending;
+    lookups = new Lookups(call, pending);
+  }
+
+  void apply(DataUpdates.Operation operation) {
+    operation.quads().forEach(pending::hold);
+    if (operation.insert()) {
+      insert(operation.quads());
+    } else {
+      delete(operation.quads());
+    }
+  }
+
+  void apply(Update operation) {
+    switch (operation) {
+      case UpdateData data -> {
+        List<Quad> quads = new ArrayList<>();
+        new Template(data.getQuads(), Template.NO_GRAPH, new ArrayList<>())
+            .fill(new Term[0], quads::add);
+        if (quads.size() < data.getQuads().size()) {
+          throw new HindsightException(ErrorCode.BAD_DATA, "a literal cannot be a subject");
+        }
+        apply(new DataUpdates.Operation(data instanceof UpdateDataInsert, quads));
+      }
+      case UpdateModify modify -> modify(modify);
+      case UpdateDeleteWhere delete -> {
+        UpdateModify modify = new UpdateModify();
+        delete.getQuads().forEach(modify.getDeleteAcc()::addQuad);
+        modify.setElement(patternOf(delete));
+        modify(modify);
+      }
+      case UpdateDropClear clear -> pending.clear(graphsOf(clear.getTarget()));
+      case UpdateCreate create -> create(create);
+      case UpdateBinaryOp transfer -> transfer(transfer);
+      case UpdateLoad load -> load(load);
+      default -> throw new HindsightException(ErrorCode.UNSUPPORTED, "not SPARQL 1.1 Update");
+    }
+  }
+
+  private void insert(List<Quad> quads) {
+    Slice slice = new Slice();
+    for (Quad quad : quads) {
+      Quad placed = Template.NO_GRAPH.equals(quad.graph()) ? moved(quad, store.graph()) : quad;
+      for (Term term : List.of(quad.subject(), quad.predicate(), quad.object(), placed.graph())) {
+        String problem = TermRules.problem(slice.set(term));
+        if (problem != null) {
+          throw new HindsightException(ErrorCode.BAD_DATA, problem);
+        }
+      }
+      pending.insert(placed);
+      pace();
+    }
+  }
+
+  /** A triple with no graph goes from every graph that the caller can see it in. */
+  private void delete(List<Quad> quads) {
+    Map<Term, Set<List<Term>>> anywhere = new LinkedHashMap<>();
+    List<Quad> found = new ArrayList<>();
+    for (Quad quad : quads) {
+      if (Template.NO_GRAPH.equals(quad.graph())) {
+        pending.read(quad.subject(), quad.predicate(), quad.object());
+        anywhere
+            .computeIfAbsent(quad.predicate(), _ -> new LinkedHashSet<>())
+            .add(List.of(quad.subject(), quad.object()));
+      } else {
+        found.add(quad);
+      }
+      pace();
+    }
+    Lookups exact = new Lookups(call, new AlreadyRead(pending));
+    anywhere.forEach(
+        (predicate, pairs) ->
+            exact.quadsOf(predicate, List.copyOf(pairs), quad -> found.add(pending.hold(quad))));
+    for (Quad quad : found) {
+      pending.delete(quad);
+      pace();
+    }
+  }
+
+  private void pace() {
+    if (++handled % QUADS_PER_SLICE == 0) {
+      Fiber.pass();
+      call.exchange().check();
+    }
+  }
+
+  private void modify(UpdateModify modify) {
+    Term usualGraph =
+        modify.getWithIRI() == null ? Template.NO_GRAPH : Nodes.term(modify.getWithIRI());
+    List<String> variables = new ArrayList<>();
+    Template deleted = new Template(modify.getDeleteQuads(), usualGraph, variables);
+    Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
+    Set<Quad> deletes = new LinkedHashSet<>();
+    Set<Quad> inserts = new LinkedHashSet<>();
+    lookups.select(
+        Queries.select(modify.getWherePattern(), variables),
+        datasetOf(modify),
+        solution -> {
+          deleted.fill(solution, quad -> gather(deletes, quad));
+          inserted.fill(solution, quad -> gather(inserts, quad));
+        });
+    delete(List.copyOf(deletes));
+    insert(List.copyOf(inserts));
+  }
+
+  private void gather(Set<Quad> quads, Quad quad) {
+    if (quads.add(quad)) {
+      pending.hold(quad);
+    }
+  }
+
+  private Dataset datasetOf(UpdateModify modify) {
+    Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
+    boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
+    if (given != null && (using || modify.getWithIRI() != null)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "USING and WITH cannot be combined with using-graph-uri");
+    }
+    if (using) {
+      return new Dataset(terms(modify.getUsing()), terms(modify.getUsingNamed()));
+    }
+    if (modify.getWithIRI() != null) {
+      return new Dataset(terms(List.of(modify.getWithIRI())), null);
+    }
+    return given != null ? given : Dataset.EVERYTHING;
+  }
+
+  private static List<Term> terms(List<Node> nodes) {
+    return nodes.stream().map(Nodes::term).distinct().toList();
+  }
+
+  private static Element patternOf(UpdateDeleteWhere delete) {
+    Map<Node, ElementPathBlock> blocks = new LinkedHashMap<>();
+    for (var quad : delete.getQuads()) {
+      blocks
+          .computeIfAbsent(quad.getGraph(), _ -> new ElementPathBlock())
+          .addTriple(quad.asTriple());
+    }
+    ElementGroup pattern = new ElementGroup();
+    blocks.forEach(
+        (graph, block) -> {
+          ElementGroup group = new ElementGroup();
+          group.addElement(block);
+          pattern.addElement(
+              org.apache.jena.sparql.core.Quad.isDefaultGraph(graph)
+                  ? group
+                  : new ElementNamedGraph(graph, group));
+        });
+    return pattern;
+  }
+
+  private Set<Term> graphsOf(Target target) {
+    if (!target.isAll() && !target.isAllNamed()) {
+      return Set.of(graphOf(target));
+    }
+    // A write that makes a new graph meanwhile must not survive in part.
+    pending.read(null, null, null);
+    Rights rights = call.rights();
+    Set<Term> graphs = new LinkedHashSet<>();
+    call.catalog()
+        .graphs()
+        .forEach(
+            (graph, home) -> {
+              if (rights.canRead(home)) {
+                graphs.add(graph);
+              }
+            });
+    pending.inserted().forEach(quad -> graphs.add(quad.graph()));
+    if (target.isAllNamed()) {
+      graphs.remove(store.graph());
+    }
+    return graphs;
+  }
+
+  private Term graphOf(Target target) {
+    return target.isDefault() ? store.graph() : TermRules.iri(target.getGraph().getURI());
+  }
+
+  private void create(UpdateCreate create) {
+    Term graph = TermRules.iri(create.getGraph().getURI());
+    if (!create.isSilent() && holdsTriples(graph)) {
+      throw new HindsightException(ErrorCode.CONFLICT, "the graph " + graph + " exists already");
+    }
+    if (call.catalog().home(graph) < 0 && call.parameters().one("store") != null) {
+      pending.assign(graph, store);
+    }
+  }
+
+  /** A graph exists while it holds a triple. */
+  private boolean holdsTriples(Term graph) {
+    return new Lookups(call, new AlreadyRead(pending)).hasTriples(graph);
+  }
+
+  private void transfer(UpdateBinaryOp transfer) {
+    Term source = graphOf(transfer.getSrc());
+    Term target = graphOf(transfer.getDest());
+    if (source.equals(target)) {
+      return;
+    }
+    List<Quad> copies = new ArrayList<>();
+    lookups.select(
+        Lookups.allTriples(),
+        Lookups.only(source),
+        row ->
+            copies.add(
+                pending.hold(
+                    new Quad(
+                        requireNonNull(row[0]),
+                        requireNonNull(row[1]),
+                        requireNonNull(row[2]),
+                        target))));
+    if (copies.isEmpty() && !transfer.getSrc().isDefault()) {
+      if (transfer.isSilent()) {
+        return;
+      }
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "there is no graph " + source);
+    }
+    if (!(transfer instanceof UpdateAdd)) {
+      pending.clear(transfer instanceof UpdateMove ? Set.of(source, target) : Set.of(target));
+    }
+    insert(copies);
+  }
+
+  private void load(UpdateLoad load) {
+    Term graph = load.getDest() == null ? Template.NO_GRAPH : Nodes.term(load.getDest());
+    List<Quad> quads;
+    try {
+      quads =
+          Fiber.await(
+              CompletableFuture.supplyAsync(
+                  () -> fetch(load.getSource(), graph), call.backend().workers()));
+    } catch (HindsightException failure) {
+      // SILENT excuses the document, not the gateway's own limits.
+      if (load.isSilent()
+          && Set.of(ErrorCode.ADDRESS_NOT_ALLOWED, ErrorCode.SERVICE_FAILED, ErrorCode.BAD_DATA)
+              .contains(failure.code())) {
+        return;
+      }
+      throw failure;
+    }
+    insert(quads);
+  }
+
+  private List<Quad> fetch(String address, Term usualGraph) {
+    Fetcher.Fetched fetched =
+        call.backend().fetcher().fetch(address, ACCEPT, null, call.deadline());
+    Syntax syntax = Upload.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
+    List<Quad> quads = new ArrayList<>();
+    QuadSink sink =
+        (subject, predicate, object, graph) ->
+            quads.add(
+                pending.hold(
+                    new Quad(
+                        subject.toTerm(),
+                        predicate.toTerm(),
+                        object.toTerm(),
+                        graph == null ? usualGraph : graph.toTerm())));
+    Upload.readerFor(call)
+        .read(
+            new ByteArrayInputStream(fetched.body()),
+            new Document(address, syntax, fetched.address().toString(), null),
+            List.of(sink));
+    return quads;
+  }
+
+  private static Quad moved(Quad quad, Term graph) {
+    return new Quad(quad.subject(), quad.predicate(), quad.object(), graph);
+  }
+
+  /** The pending changes, for a lookup whose dependencies are recorded more exactly elsewhere. */
+  private record AlreadyRead(Pending pending) implements Transaction {
+    @Override
+    public boolean hasChanges() {
+      return pending.hasChanges();
+    }
+
+    @Override
+    public boolean hides(Quad quad) {
+      return pending.hides(quad);
+    }
+
+    @Override
+    public Collection<Quad> inserted() {
+      return pending.inserted();
+    }
+
+    @Override
+    public void read(@Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {}
+  }
+}

@@ -1,0 +1,82 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.sparql.DataUpdates;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.apache.jena.query.QueryException;
+import org.apache.jena.query.QueryParseException;
+import org.apache.jena.query.Syntax;
+import org.apache.jena.update.Update;
+import org.apache.jena.update.UpdateFactory;
+
+/** Runs a SPARQL update as one serializable write. */
+public final class Updates {
+  private static final int MAX_ATTEMPTS = 30;
+  private static final long MAX_BACK_OFF_MICROS = 50_000;
+
+  private Updates() {}
+
+  /** Returns the version written. */
+  public static long run(Call call, String text) {
+    Commits commits = new Commits(call, () -> text);
+    Consumer<UpdateRun> operations = call.parse(text, () -> parse(text));
+    return commits.unlessRepeated(() -> attempt(call, commits, operations));
+  }
+
+  private static long attempt(Call call, Commits commits, Consumer<UpdateRun> operations) {
+    for (int attempt = 1; ; attempt++) {
+      int contentionKey;
+      try (Pending pending = new Pending()) {
+        operations.accept(new UpdateRun(call, commits.store(), pending));
+        try {
+          return commits.commit(pending.toWrite(() -> call.catalog().version()));
+        } catch (HindsightException failure) {
+          if (failure.code() != ErrorCode.CONFLICT || !pending.hasRead()) {
+            throw failure;
+          }
+        }
+        contentionKey = pending.contentionKey();
+      }
+      if (attempt == MAX_ATTEMPTS) {
+        throw new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED,
+            "what the update reads was changed by other writes in each of 30 attempts");
+      }
+      // Rivals on this gateway take turns. Those on others are avoided by chance.
+      if (attempt == 1) {
+        call.moveTo(call.backend().admission().contended(contentionKey));
+      } else {
+        long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
+        Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
+      }
+      call.renewCatalog();
+    }
+  }
+
+  private static Consumer<UpdateRun> parse(String text) {
+    Optional<List<DataUpdates.Operation>> plain = DataUpdates.parse(text, Template.NO_GRAPH);
+    if (plain.isPresent()) {
+      return run -> plain.get().forEach(run::apply);
+    }
+    try {
+      List<Update> operations =
+          UpdateFactory.create(text, Queries.DEFAULT_BASE, Syntax.syntaxSPARQL_11).getOperations();
+      return run -> operations.forEach(run::apply);
+    } catch (QueryParseException bad) {
+      if (bad.getCause() instanceof StackOverflowError) {
+        throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the update is nested too deeply");
+      }
+      throw new HindsightException(
+          ErrorCode.QUERY_SYNTAX, String.valueOf(bad.getMessage()).lines().findFirst().orElse(""));
+    } catch (QueryException bad) {
+      throw new HindsightException(ErrorCode.QUERY_SYNTAX, String.valueOf(bad.getMessage()));
+    }
+  }
+}

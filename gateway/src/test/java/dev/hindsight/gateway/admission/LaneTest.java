@@ -1,0 +1,147 @@
+package dev.hindsight.gateway.admission;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drives a lane in simulated time, in front of a server that does 5,000 requests a second. */
+class LaneTest implements Lane.Clock {
+  private static final long MILLI = 1_000_000;
+  private static final long SECOND = 1000 * MILLI;
+  private static final int CAPACITY = 5000;
+
+  private record Event(long nanos, Runnable task) {}
+
+  private record Served(String client, long arrivalNanos, long latencyNanos) {}
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos));
+  private final Random random = new Random(1);
+  private final Lane lane = new Lane("queries", new Lane.Size(96, 192, 4096), this);
+  private final List<Served> served = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
+  private long now;
+  private long serverFreeNanos;
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public void after(long nanos, Runnable task) {
+    events.add(new Event(now + nanos, task));
+  }
+
+  private void offer(String client, double load, int fromSecond, int toSecond) {
+    for (long at = fromSecond * SECOND;
+        at < toSecond * SECOND;
+        at += (long) (random.nextExponential() * SECOND / CAPACITY / load)) {
+      after(at, () -> arrive(client));
+    }
+  }
+
+  private void arrive(String client) {
+    long arrival = now;
+    try {
+      lane.enter(client)
+          .admitted()
+          .thenAccept(
+              ticket -> {
+                serverFreeNanos = Math.max(now, serverFreeNanos) + SECOND / CAPACITY;
+                after(
+                    serverFreeNanos - now,
+                    () -> {
+                      served.add(new Served(client, arrival, now - arrival));
+                      ticket.leave();
+                    });
+              });
+    } catch (HindsightException _) {
+      refused.add(client);
+    }
+  }
+
+  private void run() {
+    for (Event next = events.poll(); next != null; next = events.poll()) {
+      now = next.nanos();
+      next.task().run();
+    }
+  }
+
+  private java.util.LongSummaryStatistics latencies(String client, int fromSecond, int toSecond) {
+    return served.stream()
+        .filter(each -> each.client().equals(client))
+        .filter(
+            each ->
+                each.arrivalNanos() >= fromSecond * SECOND
+                    && each.arrivalNanos() < toSecond * SECOND)
+        .mapToLong(Served::latencyNanos)
+        .summaryStatistics();
+  }
+
+  @Test
+  void aPauseBelowCapacityRefusesNobody() {
+    offer("a", 0.7, 0, 4);
+    after(2 * SECOND, () -> serverFreeNanos = now + 140 * MILLI);
+    run();
+    assertEquals(List.of(), refused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void aSurgeKeepsTheServerBusyAndTheQueueShort(int load) {
+    offer("a", load, 0, 10);
+    offer("a", 0.5, 10, 13);
+    run();
+    assertTrue(latencies("a", 3, 10).getCount() > 0.98 * 7 * CAPACITY);
+    assertTrue(latencies("a", 3, 10).getMax() < 50 * MILLI);
+    assertTrue(latencies("a", 11, 13).getMax() < 5 * MILLI);
+    assertEquals(0, lane.waiting() + lane.running());
+  }
+
+  @Test
+  void aFloodDoesNotCrowdOutItsNeighbour() {
+    offer("dashboard", 5, 0, 5);
+    offer("scientist", 0.2, 0, 5);
+    run();
+    assertEquals(Set.of("dashboard"), Set.copyOf(refused));
+    assertTrue(latencies("scientist", 0, 5).getMax() < 30 * MILLI);
+  }
+
+  @Test
+  void stuckRequestsMakeWayForOthers() {
+    IntStream.range(0, 96).forEach(_ -> lane.enter("stuck"));
+    arrive("a");
+    run();
+    assertEquals(1, served.size());
+  }
+
+  @Test
+  void aWaiterThatLeavesFreesItsRoomAndIsNeverAdmitted() {
+    Lane narrow = new Lane("loads", new Lane.Size(1, 0, 1), this);
+    Lane.Ticket first = narrow.enter("a");
+    Lane.Ticket second = narrow.enter("a");
+    assertEquals(
+        ErrorCode.OVERLOADED,
+        assertThrows(HindsightException.class, () -> narrow.enter("a")).code());
+    second.leave();
+    Lane.Ticket third = narrow.enter("a");
+    first.leave();
+    assertFalse(second.admitted().isDone());
+    assertTrue(third.admitted().isDone());
+  }
+}
