@@ -15,13 +15,28 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-ledger</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- A build that skips tests makes no test jar to depend on. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.hindsight</groupId>
+          <artifactId>hindsight-query</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

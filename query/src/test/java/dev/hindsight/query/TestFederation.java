@@ -52,7 +52,7 @@ public final class TestFederation implements Network, AutoCloseable {
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<KeyFilters> listeners = new ArrayList<>();
   private final FragmentService fragments;
-  private Catalog catalog;
+  private volatile Catalog catalog;
 
   /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
   public TestFederation(Path folder, int... shardCounts) {
@@ -73,6 +73,10 @@ public final class TestFederation implements Network, AutoCloseable {
         (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
     fragments = FragmentService.start(this, views);
     KeyFilterService.start(this, views);
+  }
+
+  public EventLoopGroup loops() {
+    return loops;
   }
 
   public Catalog catalog() {

@@ -54,7 +54,7 @@ public final class Planner {
     return search(outline, catalog, shapeClass, estimates, Planner::sensible);
   }
 
-  /** The same orders and methods, with new predictions. */
+  /** The same orders and methods, with new predictions. It throws if they are not legal here. */
   public static Choices cost(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
     return search(
@@ -62,9 +62,13 @@ public final class Planner {
         catalog,
         shapeClass,
         estimates,
-        (plan, _) -> {
+        (plan, legal) -> {
           Choices.Move move = fixed.blocks().get(plan.block().id()).get(plan.placed().size());
-          return List.of(new Option(move.position(), move.method()));
+          Option option = new Option(move.position(), move.method());
+          if (!legal.contains(option)) {
+            throw new IllegalArgumentException("the plan is not one of this shape");
+          }
+          return List.of(option);
         });
   }
 

@@ -1,0 +1,347 @@
+package dev.hindsight.learning;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Real stores, plans and planners. Members of a "left" group have many {@code :a} and few {@code
+ * :b}, and those of a "right" group the reverse, so the catalog's counts cannot tell which to join
+ * first.
+ */
+@Timeout(120)
+class LearnerTest {
+  private static final List<String> GATEWAYS = List.of("g0", "g1");
+  private static final int GROUPS = 20;
+  private static final int MEMBERS = 20;
+  private static final int MANY = 60;
+
+  private record Answer(Set<List<Term>> rows, String plan, PlanSource source) {}
+
+  @TempDir Path folder;
+  private final LocalNetworks networks = new LocalNetworks();
+  private final List<Learner> learners = new ArrayList<>();
+  private final List<PlannerServer> planners = new ArrayList<>();
+  private TestFederation stores;
+  private Learner learner;
+
+  /** The side on which the baseline joins the wide predicate first. */
+  private String misjudged;
+
+  @BeforeEach
+  void load() {
+    stores = new TestFederation(folder.resolve("stores"), 1, 1, 1, 1);
+    List<List<Quad>> quads =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (String side : List.of("left", "right")) {
+      int wide = side.equals("left") ? 1 : 2;
+      for (int member = 0; member < GROUPS * MEMBERS; member++) {
+        quads.get(0).add(quad(0, side + member / MEMBERS, "has", side + "-" + member));
+        for (int target = 0; target < MANY; target++) {
+          quads
+              .get(wide)
+              .add(
+                  quad(
+                      wide,
+                      side + "-" + member,
+                      wide == 1 ? "a" : "b",
+                      "t" + (member * MANY + target)));
+        }
+        if (member % MEMBERS == 0) {
+          quads
+              .get(3 - wide)
+              .add(quad(3 - wide, side + "-" + member, wide == 1 ? "b" : "a", "t" + member));
+        }
+      }
+    }
+    IntStream.range(0, GROUPS * MEMBERS * MANY)
+        .forEach(target -> quads.get(3).add(quad(3, "t" + target, "kind", "k" + target % 2)));
+    IntStream.range(0, 4).forEach(store -> stores.insert(store, quads.get(store)));
+    learner = gateway("g0");
+    misjudged = work(text("left", 0), true) > work(text("right", 0), true) ? "left" : "right";
+  }
+
+  @AfterEach
+  void stop() {
+    learners.forEach(Learner::close);
+    planners.forEach(PlannerServer::close);
+    networks.close();
+    stores.close();
+  }
+
+  @Test
+  void itLearnsACheaperPlanWithEveryPlannerDeadAndNoAnswerChanges() {
+    double baseline = work(text(misjudged, 1), true);
+
+    learn(learner);
+
+    assertTrue(work(text(misjudged, 1), false) < baseline / 2);
+    assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 1), true).source());
+  }
+
+  @Test
+  void aLearnedPlanOutlivesTheGatewayAndThePlanner() {
+    planner();
+    String plan = learn(learner);
+    String shape = shapeId();
+    until(() -> !((List<?>) learner.shape(shape).get("changes")).isEmpty());
+    Learner other = gateway("g1");
+    until(() -> plan.equals(other.explain(query(text(misjudged, 0), false), false).get("plan")));
+    until(
+        () ->
+            metric("samples_logged") == metric("samples_produced") && metric("samples_logged") > 0);
+
+    learners.forEach(Learner::close);
+    networks.stop("p0");
+    planners.removeFirst().close();
+    planner();
+    Learner restarted = gateway("g0");
+
+    // Explaining runs nothing, so the plan can only have come from the log.
+    until(
+        () -> plan.equals(restarted.explain(query(text(misjudged, 0), false), false).get("plan")));
+  }
+
+  @Test
+  void gatewaysTellEachOtherWithNoPlanner() {
+    Learner other = gateway("g1");
+
+    String plan = learn(learner);
+
+    until(() -> plan.equals(other.explain(query(text(misjudged, 0), false), false).get("plan")));
+  }
+
+  @Test
+  void aRunThatBlowsItsBudgetIsPlannedAgainAndGivesTheSameRows() {
+    String hubs = misjudged.equals("left") ? "b" : "a";
+    int store = misjudged.equals("left") ? 2 : 1;
+    stores.insert(
+        0, List.of(quad(0, "odd", "has", "hub"), quad(0, "odd", "has", misjudged + "-0")));
+    stores.insert(
+        store,
+        IntStream.range(0, 5_000)
+            .mapToObj(target -> quad(store, "hub", hubs, "t" + target))
+            .toList());
+    misjudged = work(text("left", 0), true) > work(text("right", 0), true) ? "left" : "right";
+    learn(learner);
+    String text = text(misjudged, 0).replace(":" + misjudged + "0", ":odd");
+
+    Answer answer = run(learner, text, false);
+
+    assertEquals(PlanSource.REPLANNED, answer.source());
+    assertEquals(run(learner, text, true).rows(), answer.rows());
+    assertFalse(answer.rows().isEmpty());
+  }
+
+  @Test
+  void aBulkLoadThatFlipsTheBestOrderChangesThePlanOfTheVeryNextQuery() {
+    String before = learn(learner);
+    String narrow = misjudged.equals("left") ? "b" : "a";
+    int store = misjudged.equals("left") ? 2 : 1;
+    List<Quad> bulk = new ArrayList<>();
+    for (int member = 0; member < GROUPS * MEMBERS; member++) {
+      for (int target = 0; target < 600; target++) {
+        bulk.add(quad(store, misjudged + "-" + member, narrow, "bulk" + target));
+      }
+    }
+    stores.insert(store, bulk);
+
+    Answer first = run(learner, text(misjudged, 3), false);
+    assertEquals(run(learner, text(misjudged, 3), true).rows(), first.rows());
+    assertNotEquals(before, first.plan());
+  }
+
+  @Test
+  void aPinHoldsUntilTheShapeIsForgotten() {
+    String learned = learn(learner);
+
+    learner.pin(shapeId(), "baseline");
+    assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
+    learner.pin(shapeId(), learned);
+    assertEquals(learned, run(learner, text(misjudged, 0), false).plan());
+    learner.forget(shapeId());
+
+    assertEquals(
+        "baseline", learner.explain(query(text(misjudged, 0), false), false).get("source"));
+    assertEquals(
+        ErrorCode.NOT_FOUND,
+        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense")).code());
+    assertEquals(
+        ErrorCode.NOT_FOUND,
+        assertThrows(HindsightException.class, () -> learner.shape("nonsense")).code());
+  }
+
+  @Test
+  void reportsShowNoConstants() {
+    learn(learner);
+
+    String reports = "" + learner.shapes() + learner.shape(shapeId()) + learner.regret(1);
+
+    assertTrue(reports.contains("urn:x:has"));
+    assertFalse(reports.contains(misjudged));
+  }
+
+  @Test
+  void aFloodOfOneOffShapesIsNotAllRemembered() {
+    for (int shape = 0; shape < 12_000; shape++) {
+      run(learner, "SELECT * { ?s <urn:x:once" + shape + "> ?o }", false);
+    }
+
+    until(() -> metric("samples_produced") >= 12_000);
+    assertTrue(learner.metrics().get("hindsight_shapes").longValue() < 9_000);
+  }
+
+  /** Runs queries, checking each, until a plan has won its trials. */
+  private String learn(Learner gateway) {
+    for (int turn = 0; ; turn++) {
+      String text = text(misjudged, turn % GROUPS);
+      Answer answer = run(gateway, text, false);
+      assertEquals(run(gateway, text, true).rows(), answer.rows());
+      assertFalse(answer.rows().isEmpty());
+      if (answer.source() == PlanSource.LEARNED) {
+        return answer.plan();
+      }
+      pause();
+    }
+  }
+
+  private static String text(String side, int group) {
+    return "PREFIX : <urn:x:> SELECT * { :"
+        + side
+        + group
+        + " :has ?m . ?m :a ?x . ?x :kind ?i . ?m :b ?y . ?y :kind ?j }";
+  }
+
+  private String shapeId() {
+    return query(text(misjudged, 0), false).shape().id();
+  }
+
+  private Query query(String text, boolean baseline) {
+    ParsedQuery parsed = Queries.parse(text, null);
+    return new Query(
+        parsed.shape(),
+        parsed.parameters(),
+        parsed.dataset(),
+        stores.catalog(),
+        Query.ALL_STORES,
+        Deadline.afterMillis(60_000),
+        baseline,
+        false,
+        null);
+  }
+
+  private Answer run(Learner gateway, String text, boolean baseline) {
+    TestFederation.Rows rows = new TestFederation.Rows();
+    var sink =
+        new ResultSink() {
+          String plan;
+          PlanSource source;
+
+          @Override
+          public void plan(String id, PlanSource from) {
+            plan = id;
+            source = from;
+          }
+
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {
+            rows.rows(columns, count, terms);
+          }
+
+          @Override
+          public boolean reset() {
+            return rows.reset();
+          }
+        };
+    return inFiber(
+        () -> {
+          gateway.run(query(text, baseline), sink);
+          Set<List<Term>> distinct = new HashSet<>(rows.all);
+          assertEquals(rows.all.size(), distinct.size());
+          return new Answer(distinct, sink.plan, sink.source);
+        });
+  }
+
+  private double work(String text, boolean baseline) {
+    Map<String, Object> report = inFiber(() -> learner.explain(query(text, baseline), true));
+    return (Double) ((Map<?, ?>) report.get("actual")).get("workMicros");
+  }
+
+  private long metric(String name) {
+    return learner.metrics().getOrDefault("hindsight_" + name + "_total", 0).longValue();
+  }
+
+  private <T> T inFiber(Supplier<T> body) {
+    return Fiber.await(Fiber.start(stores.loops().next(), body));
+  }
+
+  private Learner gateway(String name) {
+    learners.add(
+        Learner.start(
+            new QueryEngine(stores, Endpoints.NONE),
+            networks.start(name),
+            stores.loops(),
+            () -> CompletableFuture.completedFuture(stores.catalog()),
+            List.of("p0"),
+            GATEWAYS));
+    return learners.getLast();
+  }
+
+  private void planner() {
+    planners.add(PlannerServer.start(folder.resolve("p0"), List.of("p0"), networks.start("p0")));
+  }
+
+  private static Quad quad(int store, String subject, String predicate, String object) {
+    return new Quad(
+        Term.iri("urn:x:" + subject),
+        Term.iri("urn:x:" + predicate),
+        Term.iri("urn:x:" + object),
+        Term.iri("urn:store:s" + store));
+  }
+
+  private static void until(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      pause();
+    }
+  }
+
+  private static void pause() {
+    assertFalse(Thread.interrupted());
+    Fiber.sleepNanos(10_000_000);
+  }
+}
