@@ -67,10 +67,14 @@ public abstract class ShardRun extends Run implements Terms {
     return strangers == null ? 0 : strangers.bytesUsed();
   }
 
+  /** Hears of each pattern that is looked up. */
+  protected abstract void probing(int subject, int predicate, int object);
+
   /** Positions a cursor, or returns false if nothing can match. */
   final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
     probes++;
     spend(PROBE_EFFORT);
+    probing(ids[0], ids[1], ids[2]);
     int graph = ids[3];
     if ((ids[0] | ids[1] | ids[2] | graph) < 0) {
       return false;

@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline whether to skip all history
  * @param cache whether cached results or data may be used
  * @param transaction the update whose WHERE clause this is, if any
+ * @param footprint where to note what the answer depends on, if it is to be cached
  */
 public record Query(
     Shape shape,
@@ -24,8 +26,27 @@ public record Query(
     Deadline deadline,
     boolean baseline,
     boolean cache,
-    @Nullable Transaction transaction) {
+    @Nullable Transaction transaction,
+    @Nullable Footprint footprint) {
   public static final long ALL_STORES = -1L;
+
+  public Query(
+      Shape shape,
+      Term[] parameters,
+      Dataset dataset,
+      Catalog catalog,
+      long stores,
+      Deadline deadline,
+      boolean baseline,
+      boolean cache,
+      @Nullable Transaction transaction) {
+    this(shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, null);
+  }
+
+  Query noting(Footprint reads) {
+    return new Query(
+        shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, reads);
+  }
 
   /** The same constants on another snapshot, as a trial needs. */
   public Query replay(Catalog snapshot, Deadline newDeadline) {

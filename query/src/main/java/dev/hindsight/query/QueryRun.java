@@ -5,6 +5,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Run;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.query.plan.Work;
@@ -12,6 +13,7 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at a query in a gateway: its terms, its open calls, and the work done for it. */
 final class QueryRun extends Run implements AutoCloseable {
@@ -99,6 +101,10 @@ final class QueryRun extends Run implements AutoCloseable {
 
   Query query() {
     return query;
+  }
+
+  @Nullable Footprint footprint() {
+    return query.footprint();
   }
 
   @Override

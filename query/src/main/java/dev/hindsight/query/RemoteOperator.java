@@ -185,6 +185,7 @@ final class RemoteOperator implements Operator {
           catalog.lastCommit(shard.id()),
           firstPageRows(run),
           run.query().deadline().remainingMillis(),
+          run.footprint() != null,
           fragment,
           fragmentBytes,
           dataset,
@@ -233,7 +234,7 @@ final class RemoteOperator implements Operator {
     for (int i = 0; i < pages.size(); i++) {
       Router.Target target = memory.pending.get(i).target;
       for (Page page : pages.get(i)) {
-        page.read(run, target.keys, target.count, columns, at);
+        page.read(run, target.keys, target.count, columns, at, run.footprint());
         at += page.rows();
       }
       // Replicas count a key once for each shard that got it.
@@ -255,6 +256,10 @@ final class RemoteOperator implements Operator {
 
   private boolean stream(
       QueryRun run, Memory memory, List<List<Page>> firstPages, Batch keyed, Sink sink) {
+    // A fragment that is stopped early never says what it read.
+    if (run.footprint() != null) {
+      run.footprint().overflow();
+    }
     boolean wanted = memory.rows.join(run, keyed, sink);
     int maxRows = run.federation().limits().pageRows();
     RemoteOperator checker = null;
@@ -270,7 +275,7 @@ final class RemoteOperator implements Operator {
           sent.call.readAhead(rows);
         }
         int[][] columns = new int[tableSlots.length][page.rows()];
-        page.read(run, sent.target.keys, sent.target.count, columns, 0);
+        page.read(run, sent.target.keys, sent.target.count, columns, 0, run.footprint());
         Batch found = new Batch(columns, page.rows());
         if (sent.overlaps && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
           checker = checker == null ? checker(run) : checker;

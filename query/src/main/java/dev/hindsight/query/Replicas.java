@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * nothing of plans, and plans learn nothing from it, so a pause moves requests and no join order.
  *
  * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
- * another when its own is silent, has failed, or has a much longer queue. A mirror is used only
- * when no copy at home is well, and then only as fast as it answers.
+ * another when its own is silent, has failed, has long been slow, or has a much longer queue. A
+ * mirror is used only when no copy at home is well, and then only as fast as it answers.
  */
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
@@ -25,8 +25,20 @@ final class Replicas {
   private static final int LOYALTY = 12;
   private static final int MIRROR_IN_FLIGHT = 64;
   private static final long MIRROR_PENALTY = 1L << 20;
+  private static final long SLOW_PENALTY = 1L << 25;
   private static final long SILENT_PENALTY = 1L << 30;
   private static final long FAILED_PENALTY = 1L << 50;
+
+  /** One request in this many goes to each copy in turn, to keep all their speeds known. */
+  private static final int REQUESTS_PER_PROBE = 128;
+
+  /** A typical time changes by a factor of e in no less than this, and by little at once. */
+  private static final long CREEP_NANOS = 2_500_000_000L;
+
+  private static final double MAX_CREEP = 0.1;
+
+  /** Differences below this are noise. */
+  private static final double SLOW_FLOOR_NANOS = 400_000;
 
   /** Each request earns this share of a hedge, up to a burst. */
   private static final double HEDGE_SHARE = 0.05;
@@ -39,6 +51,12 @@ final class Replicas {
     private final AtomicInteger inFlight = new AtomicInteger();
     private long heardNanos;
     private long failedNanos = System.nanoTime() - FAILED_NANOS;
+    private long sampledNanos;
+
+    /**
+     * Creeps toward the median time of a request, too slowly for a pause to move it. 0 if unknown.
+     */
+    private double typicalNanos;
 
     Node(String name) {
       this.name = name;
@@ -50,12 +68,21 @@ final class Replicas {
       }
     }
 
-    void answered(boolean well) {
+    void answered(long sentNanos, boolean well) {
       inFlight.decrementAndGet();
       heardNanos = System.nanoTime();
       if (!well) {
         failedNanos = heardNanos;
+        return;
       }
+      double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
+      sampledNanos = heardNanos;
+      typicalNanos =
+          typicalNanos == 0
+              ? SLOW_FLOOR_NANOS
+              : (double) (heardNanos - sentNanos) > typicalNanos
+                  ? typicalNanos * step
+                  : typicalNanos / step;
     }
 
     long penalty(long now) {
@@ -68,13 +95,37 @@ final class Replicas {
   }
 
   /** A shard's copies in one loop's order of preference. Mirrors follow the first {@code home}. */
-  record Copies(Node[] nodes, int home) {
+  static final class Copies {
+    private final Node[] nodes;
+    private final int home;
+    private int requests;
+
+    /** The mask of copies that have long been much slower than another. */
+    private long slow;
+
+    Copies(Node[] nodes, int home) {
+      this.nodes = nodes;
+      this.home = home;
+    }
+
+    Node[] nodes() {
+      return nodes;
+    }
+
     /** The index of the best copy that is not in a mask, or -1. */
     int best(long excluded, long now) {
+      if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
+        judgeSpeeds();
+        int probed = Math.floorMod(requests / REQUESTS_PER_PROBE, nodes.length);
+        if (nodes[probed].penalty(now) <= LOYALTY) {
+          return probed;
+        }
+      }
       int best = -1;
       long lowest = Long.MAX_VALUE;
-      for (int i = 0; i < nodes.length; i++) {
-        long penalty = nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY);
+      for (int i = 0; i < nodes.length && lowest > LOYALTY; i++) {
+        long penalty =
+            nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
         if (i >= home) {
           penalty +=
               nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
@@ -83,11 +134,23 @@ final class Replicas {
           best = i;
           lowest = penalty;
         }
-        if (lowest <= LOYALTY) {
-          break;
-        }
       }
       return best;
+    }
+
+    /** A copy turns slow at four times the fastest's time, and well again at twice. */
+    private void judgeSpeeds() {
+      double fastest = Double.MAX_VALUE;
+      for (Node node : nodes) {
+        fastest =
+            node.typicalNanos == 0
+                ? fastest
+                : Math.min(fastest, Math.max(SLOW_FLOOR_NANOS, node.typicalNanos));
+      }
+      for (int i = 0; i < nodes.length; i++) {
+        double ratio = nodes[i].typicalNanos / fastest;
+        slow = ratio > 4 ? slow | 1L << i : ratio < 2 ? slow & ~(1L << i) : slow;
+      }
     }
   }
 

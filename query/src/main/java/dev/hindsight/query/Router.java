@@ -13,6 +13,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.TupleSet;
 import dev.hindsight.query.plan.Pattern;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Router {
   private final long stores;
   private final @Nullable Pattern pattern;
   private final int[] keySlots;
+  private final long predicateHash;
 
   /** The namespaces of subjects, and of objects, by store. */
   private final Namespaces[][] namespaces = new Namespaces[2][];
@@ -66,6 +68,7 @@ final class Router {
     this.keySlots = keySlots;
     Summary summary = catalog.summary();
     Term fixed = pattern == null ? null : pattern.fixedPredicate();
+    predicateHash = fixed == null ? Footprint.ANY : fixed.hash();
     Collection<Term> predicates =
         pattern == null ? List.of() : fixed == null ? summary.predicates() : List.of(fixed);
     for (int end = 0; end < 2; end++) {
@@ -112,6 +115,7 @@ final class Router {
     KeyFilters.Probe objectFilter = filter(run, objects, false);
     TermTable terms = run.terms();
     Transaction transaction = run.query().transaction();
+    Footprint footprint = run.footprint();
     Slice slice = new Slice();
     Target[] byShard = new Target[layout.shards().size()];
     List<Target> targets = new ArrayList<>(2);
@@ -124,6 +128,12 @@ final class Router {
             termOf(terms, subject),
             predicate == Terms.UNBOUND ? pattern.fixedPredicate() : terms.term(predicate),
             termOf(terms, object));
+      }
+      if (footprint != null) {
+        footprint.add(
+            hashOf(terms, subject),
+            predicate == Terms.UNBOUND ? predicateHash : terms.hash(predicate),
+            hashOf(terms, object));
       }
       long mask =
           holding(
@@ -221,6 +231,10 @@ final class Router {
             .filter(store -> store >= 0)
             .mapToLong(store -> 1L << store)
             .reduce(0, (a, b) -> a | b);
+  }
+
+  private static long hashOf(TermTable terms, int id) {
+    return id == Terms.UNBOUND ? Footprint.ANY : terms.hash(id);
   }
 
   private static @Nullable Term termOf(TermTable terms, int id) {

@@ -205,7 +205,8 @@ final class ShardCall {
         .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
         .whenComplete(
             (bytes, failure) -> {
-              node.answered(failure == null || !isAboutTheCopy(HindsightException.of(failure)));
+              node.answered(
+                  now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
               if (failure == null) {
                 reply.complete(bytes);
               } else {

@@ -8,6 +8,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Batch;
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.ShardRun;
 import dev.hindsight.engine.TupleSet;
@@ -34,6 +35,7 @@ final class FragmentRun extends ShardRun {
   private final Fragment fragment;
   private final Cursors cursors;
   private final Deadline deadline;
+  private final @Nullable Footprint footprint;
   private final Encoder body = new Encoder(512);
   private final Slice slice = new Slice();
   private TupleSet sentTerms = new TupleSet(1);
@@ -53,11 +55,13 @@ final class FragmentRun extends ShardRun {
       Dataset dataset,
       long nowMillis,
       Deadline deadline,
+      @Nullable Footprint footprint,
       Cursors cursors,
       Demand first) {
     super(view, parameters, dataset, nowMillis, fragment.items());
     this.fragment = fragment;
     this.deadline = deadline;
+    this.footprint = footprint;
     this.cursors = cursors;
     demand = first;
   }
@@ -85,6 +89,23 @@ final class FragmentRun extends ShardRun {
       Fiber.pass();
       sliceStartNanos = System.nanoTime();
     }
+  }
+
+  @Override
+  protected void probing(int subject, int predicate, int object) {
+    if (footprint != null && !footprint.isTooLarge()) {
+      footprint.add(
+          hash(subject), hash(predicate), subject == UNBOUND ? hash(object) : Footprint.ANY);
+    }
+  }
+
+  private long hash(int id) {
+    if (id == UNBOUND) {
+      return Footprint.ANY;
+    }
+    Slice term = new Slice();
+    read(id, term);
+    return term.hash();
   }
 
   private Batch readKeys(Decoder in) {
@@ -183,6 +204,10 @@ final class FragmentRun extends ShardRun {
         rowsOut()[item] = 0;
       }
     }
-    return out.number(0).followedBy(body);
+    out.number(0).bool(footprint != null && cursor == 0);
+    if (footprint != null && cursor == 0) {
+      footprint.write(out);
+    }
+    return out.followedBy(body);
   }
 }

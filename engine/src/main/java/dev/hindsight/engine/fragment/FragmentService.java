@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.Operators;
 import dev.hindsight.storage.ShardView;
@@ -78,6 +79,7 @@ public final class FragmentService implements Network.Handler {
     var first = new FragmentRun.Demand(Math.max(1, in.natural()), new CompletableFuture<>());
     Deadline deadline = Deadline.afterMillis(in.number());
     long nowMillis = in.number();
+    Footprint footprint = in.bool() ? new Footprint() : null;
     Compiled code = compile(in);
     Dataset dataset = Requests.readDataset(in);
     Term[] parameters = new Term[code.parameterCount()];
@@ -90,7 +92,15 @@ public final class FragmentService implements Network.Handler {
         () -> {
           try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
             new FragmentRun(
-                    view, code.fragment(), parameters, dataset, nowMillis, deadline, cursors, first)
+                    view,
+                    code.fragment(),
+                    parameters,
+                    dataset,
+                    nowMillis,
+                    deadline,
+                    footprint,
+                    cursors,
+                    first)
                 .execute(code.operator(), in);
           } catch (RuntimeException failure) {
             first.reply().completeExceptionally(HindsightException.of(failure));

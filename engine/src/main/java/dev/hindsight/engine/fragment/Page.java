@@ -3,15 +3,17 @@ package dev.hindsight.engine.fragment;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Run;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's answer: the next rows of a fragment, and the work done since the last page.
  *
  * <pre>
  * cursor (0 after the last page), rows, probes, entries, rows passed,
- * (item + 1, rows in, rows out)* 0,
+ * (item + 1, rows in, rows out)* 0, whether a footprint follows (only on the last page),
  * for each row: its key's number, and for each output 0 (unbound), 1 and a term, or 2 + the
  * number of a term that came earlier in the page
  * </pre>
@@ -67,9 +69,13 @@ public final class Page {
    *
    * @param keys what to write in the first column, for each key of the request
    */
-  public void read(Run run, int[] keys, int keyCount, int[][] columns, int from) {
+  public void read(
+      Run run, int[] keys, int keyCount, int[][] columns, int from, @Nullable Footprint footprint) {
     for (int item; (item = in.below(run.rowsIn().length + 1)) != 0; ) {
       run.count(item - 1, in.number(), in.number());
+    }
+    if (in.bool()) {
+      (footprint == null ? new Footprint() : footprint).read(in);
     }
     Terms terms = run.terms();
     Slice slice = new Slice();

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
  *
  * <pre>
- * OPEN   shard, version, last commit, rows wanted, milliseconds left, now, fragment, dataset,
+ * OPEN   shard, version, last commit, rows wanted, milliseconds left, now,
+ *        whether to report a footprint, fragment, dataset,
  *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
  * NEXT   cursor, rows wanted
  * CLOSE  cursor
@@ -35,12 +36,13 @@ public final class Requests {
       long lastCommit,
       int pageRows,
       long millisLeft,
+      boolean footprint,
       Fragment fragment,
       byte[] fragmentBytes,
       Dataset dataset,
       Run run) {
     out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
-    out.number(pageRows).number(Math.max(0, millisLeft)).number(run.nowMillis());
+    out.number(pageRows).number(Math.max(0, millisLeft)).number(run.nowMillis()).bool(footprint);
     out.raw(fragmentBytes, 0, fragmentBytes.length);
     writeGraphs(out, dataset.defaultGraphs());
     writeGraphs(out, dataset.namedGraphs());

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.Evaluator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,25 @@ public final class Outline {
   /** The item's triple pattern, if it is one. */
   public @Nullable Pattern pattern(int item) {
     return items.get(item).operation() instanceof Pattern pattern ? pattern : null;
+  }
+
+  /**
+   * Whether the same data always gives the same answer: no chance, no clock and no other endpoint.
+   */
+  public boolean dependsOnDataAlone() {
+    return items.stream()
+        .allMatch(
+            item ->
+                switch (item.operation()) {
+                  case Operation.Test(var condition) -> isTimeless(condition);
+                  case Operation.Assign(_, var value) -> isTimeless(value);
+                  case Operation.Subquery subquery ->
+                      subquery.modifiers().stream()
+                          .flatMap(modifier -> Modifiers.expressions(modifier).stream())
+                          .allMatch(Outline::isTimeless);
+                  case Operation.Service _ -> false;
+                  default -> true;
+                });
   }
 
   /** The item in words, with no query's constants. */
@@ -97,6 +117,13 @@ public final class Outline {
 
   List<ShapeClass.Place> classPlaces() {
     return classPlaces;
+  }
+
+  private static boolean isTimeless(Expression expression) {
+    return !(expression instanceof Expression.Call call)
+        || (!call.function().equals("now")
+            && Evaluator.isDeterministic(call)
+            && call.arguments().stream().allMatch(Outline::isTimeless));
   }
 
   private static String text(Expression expression) {

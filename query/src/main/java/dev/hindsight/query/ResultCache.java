@@ -1,0 +1,220 @@
+package dev.hindsight.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Footprint;
+import dev.hindsight.query.plan.Outline;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
+ * commit since has touched the result's {@link Footprint}, and no store has gained a predicate, a
+ * namespace or a graph. It must hear of every change, in order, before a query can see it.
+ */
+public final class ResultCache implements QueryRunner {
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final int SIGHTING_BITS = 18;
+
+  private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
+
+  /** A result, with its terms packed end to end. */
+  private static final class Entry implements Terms {
+    final int[][] columns;
+    final int rows;
+    final byte[] text;
+    final int[] ends;
+    final long[] regions;
+    final String plan;
+    final PlanSource source;
+    final long firstVersion;
+
+    /** The newest version at which it is known to be the answer. */
+    volatile long version;
+
+    Entry(Recorder recorder, long[] regions, long version) {
+      columns =
+          Arrays.stream(recorder.columns)
+              .map(column -> Arrays.copyOf(column, recorder.rows))
+              .toArray(int[][]::new);
+      rows = recorder.rows;
+      ends = new int[recorder.terms.size() + 1];
+      Encoder packed = new Encoder((int) recorder.terms.bytesUsed());
+      Slice slice = new Slice();
+      for (int id = 1; id < ends.length; id++) {
+        recorder.terms.read(id, slice);
+        ends[id] = packed.raw(slice.array(), slice.offset(), slice.length()).size();
+      }
+      text = packed.toBytes();
+      this.regions = regions;
+      plan = recorder.plan;
+      source = recorder.source;
+      firstVersion = version;
+      this.version = version;
+    }
+
+    int bytes() {
+      return 400 + text.length + 4 * (ends.length + rows * columns.length) + 8 * regions.length;
+    }
+
+    @Override
+    public int intern(byte[] array, int offset, int length) {
+      throw new UnsupportedOperationException("a result takes no new terms");
+    }
+
+    @Override
+    public void read(int id, Slice into) {
+      into.set(text, ends[id - 1], ends[id] - ends[id - 1]);
+    }
+  }
+
+  private final QueryRunner next;
+  private final WriteClock clock = new WriteClock();
+  private final Cache<Key, Entry> entries =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_BYTES)
+          .<Key, Entry>weigher(
+              (key, entry) ->
+                  entry.bytes()
+                      + key.parameters.stream().mapToInt(term -> 40 + term.bytes().length).sum())
+          .build();
+
+  /** The hashes of queries seen lately. A result is kept only from its second sighting on. */
+  private final int[] sightings = new int[1 << SIGHTING_BITS];
+
+  private final LongAdder hits = new LongAdder();
+  private @Nullable Catalog heard;
+
+  public ResultCache(QueryRunner next) {
+    this.next = next;
+  }
+
+  public synchronized void changed(Change change, Catalog after) {
+    if (heard == null || heard.summary() != after.summary() || heard.graphs() != after.graphs()) {
+      clock.touchAll(after.version());
+    } else if (change instanceof CommitRecord record) {
+      clock.touch(record, after.version());
+    }
+    heard = after;
+  }
+
+  public synchronized void jumped(Catalog to) {
+    heard = to;
+    clock.touchAll(to.version());
+  }
+
+  /** How many queries were answered from memory. */
+  public long hits() {
+    return hits.sum();
+  }
+
+  @Override
+  public void run(Query query, ResultSink sink) {
+    if (!query.cache() || query.baseline() || query.transaction() != null) {
+      next.run(query, sink);
+      return;
+    }
+    Key key =
+        new Key(query.shape(), Arrays.asList(query.parameters()), query.dataset(), query.stores());
+    long version = query.catalog().version();
+    Entry entry = entries.getIfPresent(key);
+    if (entry != null
+        && entry.firstVersion <= version
+        && clock.untouchedSince(entry.regions, entry.version)) {
+      entry.version = Math.max(entry.version, version);
+      hits.increment();
+      sink.plan(entry.plan, entry.source);
+      if (entry.rows > 0) {
+        sink.rows(entry.columns, entry.rows, entry);
+      }
+    } else if (entry == null && !seenBefore(key)) {
+      next.run(query, sink);
+    } else {
+      fill(key, query, sink);
+    }
+  }
+
+  private void fill(Key key, Query query, ResultSink sink) {
+    Footprint footprint = new Footprint();
+    Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
+    next.run(query.noting(footprint), recorder);
+    if (!footprint.isTooLarge() && Outline.of(query.shape()).dependsOnDataAlone()) {
+      entries.put(key, new Entry(recorder, footprint.regions(), query.catalog().version()));
+    }
+  }
+
+  private boolean seenBefore(Key key) {
+    int hash = key.hashCode();
+    int at = (hash * 0x9E3779B9) >>> (Integer.SIZE - SIGHTING_BITS);
+    boolean seen = sightings[at] == hash;
+    sightings[at] = hash;
+    return seen;
+  }
+
+  /** Passes a result on, and copies it while it is small. */
+  private static final class Recorder implements ResultSink {
+    final ResultSink sink;
+    final Footprint footprint;
+    final TermTable terms = new TermTable();
+    final int[][] columns;
+    int rows;
+    String plan = "";
+    PlanSource source = PlanSource.BASELINE;
+
+    Recorder(ResultSink sink, Footprint footprint, int width) {
+      this.sink = sink;
+      this.footprint = footprint;
+      columns = new int[width][0];
+    }
+
+    @Override
+    public void plan(String id, PlanSource planSource) {
+      plan = id;
+      source = planSource;
+      sink.plan(id, planSource);
+    }
+
+    @Override
+    public void rows(int[][] more, int count, Terms theirs) {
+      Slice slice = new Slice();
+      for (int i = 0; i < columns.length && !footprint.isTooLarge(); i++) {
+        columns[i] = Arrays.copyOf(columns[i], rows + count);
+        for (int row = 0; row < count; row++) {
+          if (more[i][row] != Terms.UNBOUND) {
+            theirs.read(more[i][row], slice);
+            columns[i][rows + row] = terms.intern(slice.array(), slice.offset(), slice.length());
+          }
+        }
+        if (terms.bytesUsed() + 4L * (rows + count) * columns.length > MAX_ENTRY_BYTES) {
+          footprint.overflow();
+        }
+      }
+      rows += count;
+      sink.rows(more, count, theirs);
+    }
+
+    @Override
+    public boolean reset() {
+      boolean done = sink.reset();
+      if (done) {
+        rows = 0;
+        Arrays.fill(columns, new int[0]);
+      }
+      return done;
+    }
+  }
+}
