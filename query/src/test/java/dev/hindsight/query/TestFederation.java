@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,7 +51,7 @@ public final class TestFederation implements Network, AutoCloseable {
   private final List<ShardStore> shards = new ArrayList<>();
   private final Set<String> down = ConcurrentHashMap.newKeySet();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
-  private final List<KeyFilters> listeners = new ArrayList<>();
+  private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
   private final FragmentService fragments;
   private volatile Catalog catalog;
 
@@ -97,14 +98,18 @@ public final class TestFederation implements Network, AutoCloseable {
     byShard.forEach(
         (shard, own) ->
             shards.get(shard.id()).apply(catalog.version(), Change.of(List.of(), List.of(), own)));
-    listeners.forEach(filters -> filters.changed(record, catalog));
+    listeners.forEach(listener -> listener.accept(record, catalog));
+  }
+
+  public void listen(BiConsumer<CommitRecord, Catalog> listener) {
+    listeners.add(listener);
   }
 
   /** An engine whose key filters hear of later inserts. */
   public QueryEngine engineWithFilters() {
     QueryEngine engine = new QueryEngine(this, Endpoints.NONE);
     engine.keyFilters().jumped(catalog);
-    listeners.add(engine.keyFilters());
+    listen(engine.keyFilters()::changed);
     return engine;
   }
 
