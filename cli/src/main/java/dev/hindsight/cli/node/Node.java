@@ -7,10 +7,13 @@ import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.config.TextFiles;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.deploy.Host;
+import dev.hindsight.engine.fragment.FragmentService;
+import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.query.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
 import dev.hindsight.wire.Address;
@@ -145,6 +148,8 @@ public final class Node {
   private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
     ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger));
 
+    FragmentService.start(network, replica);
+    KeyFilterService.start(network, replica);
     shards = replica::status;
     waits.add(
         () ->
@@ -173,7 +178,22 @@ public final class Node {
             config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
             config.settings().allowedOrigins(),
             config.settings().allowedAddresses());
-    LOG.info("{} {} {}", settings.port(), network.self(), ledger.latest());
+    keep(
+        Gateway.start(
+            settings,
+            network,
+            ledger,
+            config.namesWith(Role.PLANNER),
+            config.namesWith(Role.GATEWAY)));
+    // A store that is down does not make a gateway unready here: its own nodes say so.
+    waits.add(
+        () -> {
+          if (ledger.latest() != null) {
+            return Stream.empty();
+          }
+          ledger.snapshot();
+          return Stream.of("gateway: waiting for the ledger");
+        });
   }
 
   private NodeReport report() {

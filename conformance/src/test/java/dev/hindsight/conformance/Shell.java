@@ -1,0 +1,44 @@
+package dev.hindsight.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.cli.Main;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.stream.Stream;
+
+/** Runs the {@code hindsight} command in this process, and gives what it printed. */
+record Shell(int status, String out, String error) {
+  static synchronized Shell run(Object... arguments) {
+    PrintStream formerOut = System.out;
+    PrintStream formerError = System.err;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteArrayOutputStream error = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(out, true, UTF_8));
+    System.setErr(new PrintStream(error, true, UTF_8));
+    try {
+      int status = Main.run(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+      return new Shell(status, out.toString(UTF_8), error.toString(UTF_8));
+    } finally {
+      System.setOut(formerOut);
+      System.setErr(formerError);
+    }
+  }
+
+  static String succeeds(Object... arguments) {
+    Shell shell = run(arguments);
+    assertEquals(0, shell.status, shell.error);
+    return shell.out;
+  }
+
+  /** Checks that the command fails with one line that has these words. */
+  static void failsWith(String words, Object... arguments) {
+    Shell shell = run(arguments);
+    assertNotEquals(0, shell.status, shell.out);
+    assertEquals(1, shell.error.lines().count(), shell.error);
+    assertTrue(shell.error.contains(words), shell.error);
+  }
+}
