@@ -1,10 +1,250 @@
 package dev.hindsight.bench;
 
-import picocli.CommandLine.Command;
+import static java.util.Objects.requireNonNull;
 
-/** {@code hindsight bench}: the parent of the benchmark commands. */
+import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.Loader;
+import dev.hindsight.bench.driver.Processes;
+import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.graph.Slice;
+import dev.hindsight.bench.report.Chart;
+import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Summary;
+import dev.hindsight.bench.report.Tallies;
+import dev.hindsight.bench.report.Tally;
+import dev.hindsight.bench.shape.QueryText;
+import dev.hindsight.bench.shape.Shape;
+import dev.hindsight.bench.traffic.FolderTraffic;
+import dev.hindsight.bench.traffic.ModelTraffic;
+import dev.hindsight.bench.traffic.Query;
+import dev.hindsight.bench.traffic.Traffic;
+import dev.hindsight.bench.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code hindsight bench}: the commands that prepare and inspect, and the parent of the rest. */
 @Command(
     name = "bench",
     mixinStandardHelpOptions = true,
-    description = "Generate workloads, drive them against SPARQL endpoints and check the answers.")
-public final class BenchCommand {}
+    description = "Generate workloads, drive them against SPARQL endpoints and check the answers.",
+    subcommands = {
+      RunCommand.class,
+      GoodputCommand.class,
+      GainCommand.class,
+      ThrashCommand.class,
+      StalenessCommand.class,
+      ContentionCommand.class
+    })
+public final class BenchCommand {
+  @Spec @Nullable CommandSpec spec;
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description = "Print the workload's stores and mirrors as options for 'cluster up'.")
+  void stores(@Mixin WorkloadOptions options) {
+    Workload workload = options.create();
+    out().print("--stores " + String.join(",", workload.stores()));
+    workload.mirrors().forEach(mirror -> out().print(" --mirror " + mirror));
+    out().printf("%n").flush();
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description = "Generate the graph straight into a cluster's bulk loader.")
+  void load(
+      @Mixin WorkloadOptions options,
+      @Mixin ServerOptions server,
+      @Option(
+              names = "--part",
+              paramLabel = "I/N",
+              defaultValue = "1/1",
+              description = "Load only part I of N, for one of N machines.")
+          String part,
+      @Option(names = "--parallel", defaultValue = "8", description = "Loads at once. Default: 8.")
+          int parallel,
+      @Option(
+              names = "--slice",
+              paramLabel = "UNITS",
+              defaultValue = "50",
+              description = "Each load is one store's share of so many million edges. Default: 50.")
+          int units)
+      throws IOException {
+    int[] fraction =
+        part.matches("\\d{1,5}/\\d{1,5}")
+            ? Stream.of(part.split("/")).mapToInt(Integer::parseInt).toArray()
+            : new int[2];
+    if (fraction[0] < 1 || fraction[0] > fraction[1] || parallel < 1 || units < 1) {
+      throw new IllegalArgumentException(
+          "--part is like 2/8, and --parallel and --slice are at least 1");
+    }
+    List<Slice> slices =
+        Slice.of(options.create().graph(), false, fraction[0] - 1, fraction[1], units);
+    send(slices, Loader.gateways(server.endpoints(), false), parallel);
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description = "Write the graph as one N-Triples file for each store.")
+  void generate(
+      @Mixin WorkloadOptions options,
+      @Option(names = "--out", required = true, paramLabel = "DIR") Path folder,
+      @Option(
+              names = "--bulk",
+              description = "Write the hostile workload's later bulk file instead.")
+          boolean bulk)
+      throws IOException {
+    Graph graph = options.create().graph();
+    send(
+        Slice.of(graph, bulk, 0, 1, graph.units()),
+        Loader.folder(folder),
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description =
+          "Print the workload's shapes, or those with the given names, the most popular first.")
+  void shapes(
+      @Mixin WorkloadOptions options,
+      @Parameters(paramLabel = "NAME") @Nullable List<String> names) {
+    Workload workload = options.create();
+    SplittableRandom random = new SplittableRandom(options.seed);
+    for (Shape shape : workload.shapes()) {
+      long[] row = workload.constants().draw(shape, 0.5, random);
+      if (names == null || names.contains(shape.name())) {
+        out().printf("# %s%n%s%n", shape.name(), QueryText.of(workload.graph(), shape, row));
+      }
+    }
+    out().flush();
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description = "Measure the workload's own properties. Needs no server.")
+  void profile(@Mixin WorkloadOptions options) throws IOException {
+    new Profile(options.create(), out()).print();
+    out().flush();
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description =
+          "Send each shape's queries one at a time, with and without learning, and check the answers.")
+  void verify(
+      @Mixin WorkloadOptions options,
+      @Mixin ServerOptions server,
+      @Option(
+              names = "--shapes",
+              paramLabel = "DIR",
+              description =
+                  "Check this folder's expected answers instead of a generated workload's.")
+          @Nullable Path folder,
+      @Option(
+              names = "--each",
+              defaultValue = "3",
+              description = "Queries for each generated shape. Default: 3.")
+          int each)
+      throws IOException {
+    Traffic traffic =
+        folder != null
+            ? new FolderTraffic(folder)
+            : new ModelTraffic(options.create(), new ModelTraffic.Options(0, 0, false));
+    List<Query> queries = traffic.examples(each);
+    Report report = new Report();
+    var one = new Driver.Options(1, 1, false, Duration.ofMinutes(1));
+    try (Driver driver = new Driver(server.endpoints(), traffic, new Processes(), one)) {
+      driver.check(queries, "&cache=off", Tallies.QUERIES, report);
+      driver.check(queries, "&cache=off&planner=baseline", Tallies.BASELINE, report);
+    }
+    report
+        .totals
+        .all()
+        .forEach((name, tally) -> out().printf("%-9s %s%n", name, Summary.line(tally)));
+    report.problems.forEach(out()::println);
+    out().flush();
+    long bad = report.queries().count(Tally.Count.WRONG) + report.queries().unanswered();
+    if (bad > 0) {
+      throw new IOException(bad + " answers were wrong or missing");
+    }
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
+      description = "Add up the JSON reports of drivers that ran at the same time.")
+  void merge(
+      @Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> files,
+      @Option(names = "--json", paramLabel = "FILE") @Nullable Path json,
+      @Option(names = "--svg", paramLabel = "FILE") @Nullable Path svg)
+      throws IOException {
+    Report sum = new Report();
+    for (Path file : files) {
+      sum.add(Report.read(file));
+    }
+    publish(sum, new Chart("Run", sum), json, svg, out());
+    requireCorrect(List.of(sum));
+  }
+
+  /** Prints the report, and writes the files that were asked for. */
+  static void publish(
+      Report report, Chart chart, @Nullable Path json, @Nullable Path svg, PrintWriter out)
+      throws IOException {
+    Summary.print(report, out);
+    if (json != null) {
+      report.write(json);
+    }
+    if (svg != null) {
+      chart.write(svg);
+      out.printf("The timeline is in %s%n", svg).flush();
+    }
+  }
+
+  static void requireCorrect(List<Report> reports) throws IOException {
+    for (Report report : reports) {
+      if (!report.correct()) {
+        throw new IOException(
+            report.wrong() > 0
+                ? report.wrong() + " answers were wrong, stale or lacked an acknowledged write"
+                : "the acknowledged writes could not be checked");
+      }
+    }
+  }
+
+  private void send(List<Slice> slices, Loader.Destination to, int threads) throws IOException {
+    long start = System.nanoTime();
+    PrintWriter err = requireNonNull(spec).commandLine().getErr();
+    long[] shown = {0};
+    long triples =
+        Loader.send(
+            slices,
+            to,
+            threads,
+            sent -> {
+              long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start);
+              if (seconds >= shown[0] + 2) {
+                shown[0] = seconds;
+                err.printf("%4d s %,d triples sent%n", seconds, sent).flush();
+              }
+            });
+    double seconds = (System.nanoTime() - start) / 1e9;
+    out()
+        .printf("%,d triples in %.1f s: %,.0f a second%n", triples, seconds, triples / seconds)
+        .flush();
+  }
+
+  private PrintWriter out() {
+    return requireNonNull(spec).commandLine().getOut();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.hindsight.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.Endpoint;
+import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.report.Chart;
+import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Summary;
+import dev.hindsight.bench.report.Tallies;
+import dev.hindsight.bench.traffic.FolderTraffic;
+import dev.hindsight.bench.traffic.ModelTraffic;
+import dev.hindsight.bench.traffic.Traffic;
+import dev.hindsight.bench.workload.Workload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What the commands that send traffic share: their options, the driver and the reports. */
+abstract class DrivingCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin ServerOptions server = new ServerOptions();
+
+  @Option(
+      names = "--shapes",
+      paramLabel = "DIR",
+      description =
+          "Send the shapes of this folder instead of a generated workload's, without writes.")
+  @Nullable Path shapesFolder;
+
+  @Option(
+      names = "--writes",
+      paramLabel = "SHARE",
+      description = "Writes for each query. They add triples to the database. Default: 0.05.")
+  double writeShare = 0.05;
+
+  @Option(
+      names = "--cache",
+      description = "Let the server use its caches. By default queries carry cache=off.")
+  boolean cache;
+
+  @Option(names = "--connections", description = "Default: 3400.")
+  int connections = 3400;
+
+  @Option(
+      names = "--threads",
+      description = "The driver's event loops. Default: one for each 8 cores.")
+  int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+
+  @Option(names = "--get", description = "Send queries with GET instead of as posted forms.")
+  boolean get;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = Seconds.class,
+      description = "After this a request has failed. Default: 10s.")
+  int timeoutSeconds = 10;
+
+  @Option(
+      names = "--draws",
+      description = "Recurring queries to draw and answer beforehand. Default: 200000.")
+  int draws = 200_000;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Write the full report here.")
+  @Nullable Path json;
+
+  @Option(names = "--svg", paramLabel = "FILE", description = "Draw the timeline here.")
+  @Nullable Path svg;
+
+  @Option(names = "--quiet", description = "Do not print a line each second.")
+  boolean quiet;
+
+  private @Nullable Workload workload;
+
+  /** Runs the experiment, and returns the reports that must be free of wrong answers. */
+  abstract List<Report> drive(Driver driver) throws IOException;
+
+  /** How the generated traffic is drawn. */
+  ModelTraffic.Options trafficOptions() {
+    return new ModelTraffic.Options(draws, 0, false);
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    if (draws < 1) {
+      throw new IllegalArgumentException("--draws must be at least 1");
+    }
+    for (Path file : new Path[] {json, svg}) {
+      if (file != null && !Files.isDirectory(file.resolveSibling("."))) {
+        throw new IOException("there is no folder for " + file);
+      }
+    }
+    List<Endpoint> endpoints = server.endpoints();
+    Traffic traffic =
+        shapesFolder != null
+            ? new FolderTraffic(shapesFolder)
+            : new ModelTraffic(workload(), trafficOptions());
+    var options = new Driver.Options(connections, threads, get, Duration.ofSeconds(timeoutSeconds));
+    try (Driver driver = new Driver(endpoints, traffic, server.processes(), options)) {
+      BenchCommand.requireCorrect(drive(driver));
+    } finally {
+      out().flush();
+    }
+    return 0;
+  }
+
+  Workload workload() {
+    if (workload == null) {
+      workload = workloadOptions.create();
+    }
+    return workload;
+  }
+
+  PrintWriter out() {
+    return requireNonNull(spec).commandLine().getOut();
+  }
+
+  Load load(double rate, int clients, int warmupSeconds, int seconds) {
+    return new Load(rate, clients, warmupSeconds, seconds, writeShare, 0, !cache, Map.of());
+  }
+
+  /** Prints a line each second, unless that is switched off. */
+  Driver.Listener progress() {
+    PrintWriter err = requireNonNull(spec).commandLine().getErr();
+    return (second, tallies) -> {
+      if (!quiet) {
+        err.printf("%4d s %s%n", second, Summary.line(tallies.get(Tallies.QUERIES))).flush();
+      }
+    };
+  }
+
+  /** Prints the report, and writes the files that were asked for. */
+  void publish(Report report, Chart chart) throws IOException {
+    BenchCommand.publish(report, chart, json, svg, out());
+  }
+}

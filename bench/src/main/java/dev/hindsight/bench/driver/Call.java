@@ -1,0 +1,22 @@
+package dev.hindsight.bench.driver;
+
+import io.netty.handler.codec.http.HttpResponse;
+
+/** One request, and who hears its outcome. Exactly one of the two outcome methods is called. */
+interface Call {
+  /** When it was due, by {@link System#nanoTime}. */
+  long due();
+
+  byte[] form();
+
+  /** The form fields that follow {@link #form}. */
+  byte[] fields();
+
+  /** Whether it must be posted, as an update must. */
+  boolean isUpdate();
+
+  /** The response is in the first {@code length} bytes, which are reused after the call. */
+  void responded(HttpResponse head, byte[] body, int length);
+
+  void failed(String cause);
+}

@@ -1,0 +1,151 @@
+package dev.hindsight.bench.driver;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, with at most one request in flight. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final int MOST_BODY_BYTES = 256 << 20;
+
+  /** The bytes that every request to an endpoint shares. */
+  record Frame(Endpoint endpoint, boolean get, byte[] postStart, byte[] getStart, byte[] getEnd) {
+    Frame(Endpoint endpoint, boolean get) {
+      this(
+          endpoint,
+          get,
+          "POST %s%sContent-Type: %s\r\nContent-Length: "
+              .formatted(endpoint.target(false), endpoint.headers(), Endpoint.FORM)
+              .getBytes(UTF_8),
+          ("GET " + endpoint.target(true)).getBytes(UTF_8),
+          (endpoint.headers() + "\r\n").getBytes(UTF_8));
+    }
+  }
+
+  private final Pool pool;
+  private final Frame frame;
+  private final List<ByteBuf> parts = new ArrayList<>();
+  private @Nullable ChannelHandlerContext context;
+  private @Nullable Call call;
+  private @Nullable HttpResponse head;
+  private int length;
+
+  Connection(Pool pool, Frame frame) {
+    this.pool = pool;
+    this.frame = frame;
+  }
+
+  boolean isOpen() {
+    return context != null && context.channel().isActive();
+  }
+
+  void send(Call next) {
+    ChannelHandlerContext channel = requireNonNull(context);
+    call = next;
+    int size = next.form().length + next.fields().length;
+    ByteBuf out = channel.alloc().directBuffer(frame.postStart.length + size + 16);
+    if (frame.get && !next.isUpdate()) {
+      out.writeBytes(frame.getStart).writeBytes(next.form()).writeBytes(next.fields());
+      out.writeBytes(frame.getEnd);
+    } else {
+      out.writeBytes(frame.postStart).writeBytes((size + "\r\n\r\n").getBytes(UTF_8));
+      out.writeBytes(next.form()).writeBytes(next.fields());
+    }
+    channel.writeAndFlush(out, channel.voidPromise());
+  }
+
+  /** Gives up on a request that was due before the time. */
+  void expire(long dueBefore) {
+    if (call != null && call.due() - dueBefore < 0) {
+      abort("no answer in time");
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext channel) {
+    context = channel;
+    pool.opened(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext channel, Object message) {
+    if (call == null
+        || !(message instanceof HttpObject part)
+        || part.decoderResult().isFailure()
+        || length > MOST_BODY_BYTES) {
+      ReferenceCountUtil.release(message);
+      abort("a broken HTTP response");
+      return;
+    }
+    if (message instanceof HttpResponse response) {
+      head = response;
+    }
+    if (message instanceof HttpContent content) {
+      parts.add(content.content());
+      length += content.content().readableBytes();
+    }
+    if (message instanceof LastHttpContent) {
+      finish(channel, call, requireNonNull(head));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext channel) {
+    abort("the connection was closed");
+    pool.closed(this, frame);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext channel, Throwable cause) {
+    abort(cause.toString());
+  }
+
+  private void finish(ChannelHandlerContext channel, Call finished, HttpResponse response) {
+    int size = length;
+    byte[] body = pool.scratch(size);
+    int offset = 0;
+    for (ByteBuf part : parts) {
+      int count = part.readableBytes();
+      part.readBytes(body, offset, count);
+      offset += count;
+    }
+    reset();
+    finished.responded(response, body, size);
+    if (HttpUtil.isKeepAlive(response)) {
+      pool.released(this);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void abort(String cause) {
+    Call failed = call;
+    reset();
+    if (context != null) {
+      context.close();
+    }
+    if (failed != null) {
+      failed.failed(cause);
+    }
+  }
+
+  private void reset() {
+    parts.forEach(ByteBuf::release);
+    parts.clear();
+    length = 0;
+    call = null;
+    head = null;
+  }
+}

@@ -1,0 +1,217 @@
+package dev.hindsight.bench.driver;
+
+import dev.hindsight.bench.answer.Answer;
+import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Tallies;
+import dev.hindsight.bench.report.Tally;
+import dev.hindsight.bench.report.Tally.Count;
+import dev.hindsight.bench.traffic.BulkFile;
+import dev.hindsight.bench.traffic.Query;
+import dev.hindsight.bench.traffic.Traffic;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Sends traffic to SPARQL endpoints and checks every answer. Connections last across runs. */
+public final class Driver implements AutoCloseable {
+  private static final int CONNECT_BATCH = 64;
+  private static final int AUDIT_ATTEMPTS = 5;
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /**
+   * How the driver connects.
+   *
+   * @param get whether queries are sent with GET instead of as posted forms
+   * @param timeout after this, from its due time, a request has failed
+   */
+  public record Options(int connections, int threads, boolean get, Duration timeout) {
+    public Options {
+      if (connections < 1 || threads < 1) {
+        throw new IllegalArgumentException("the driver needs a connection and a thread");
+      }
+    }
+  }
+
+  /** Hears of each second as it ends, on the thread that called {@link #run}. */
+  @FunctionalInterface
+  public interface Listener {
+    void second(int elapsedSeconds, Tallies tallies);
+  }
+
+  private final List<Endpoint> endpoints;
+  private final Traffic traffic;
+  private final Processes processes;
+  private final BulkFile bulk = new BulkFile();
+  private final EventLoopGroup loops;
+  private final List<Pool> pools = new ArrayList<>();
+
+  /** Connects. {@code processes} are the server's, if its CPU time is to be measured. */
+  public Driver(List<Endpoint> endpoints, Traffic traffic, Processes processes, Options options)
+      throws IOException {
+    this.endpoints = endpoints;
+    this.traffic = traffic;
+    this.processes = processes;
+    boolean epoll = Epoll.isAvailable();
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(options.threads, options.connections),
+            new DefaultThreadFactory("driver", true),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    var channelType = epoll ? EpollSocketChannel.class : NioSocketChannel.class;
+    loops.forEach(
+        loop -> pools.add(new Pool((EventLoop) loop, channelType, options.timeout.toNanos())));
+    connect(options);
+  }
+
+  public List<Endpoint> endpoints() {
+    return endpoints;
+  }
+
+  public Processes processes() {
+    return processes;
+  }
+
+  /** Whoever loads or deletes the bulk file during a run must keep this up to date. */
+  public BulkFile bulk() {
+    return bulk;
+  }
+
+  public Report run(Load load, Listener listener) {
+    return run(load, null, listener);
+  }
+
+  /** Runs the load, from a set time if several drivers are to start together, and audits it. */
+  public Report run(Load load, @Nullable Instant startAt, Listener listener) {
+    int allSeconds = load.warmupSeconds() + load.seconds();
+    traffic.prepare((long) (load.rate() * allSeconds));
+    List<Sender> senders = pools.stream().map(it -> new Sender(it, traffic, bulk, load)).toList();
+    // What was prepared is long-lived; moving it now keeps that work out of the measured time.
+    System.gc();
+    Duration wait =
+        startAt == null ? Duration.ofMillis(20) : Duration.between(Instant.now(), startAt);
+    if (wait.isNegative()) {
+      throw new IllegalArgumentException("the driver was not ready by " + startAt);
+    }
+    long start = System.nanoTime() + wait.toNanos();
+    for (int i = 0; i < senders.size(); i++) {
+      int clients = (load.clients() + i) / senders.size();
+      senders.get(i).start(start, load.rate() / senders.size(), clients);
+    }
+    Report report = new Report();
+    Map<String, Double> cpuBefore = Map.of();
+    for (int second = 0; second < allSeconds; second++) {
+      if (second == load.warmupSeconds()) {
+        sleepUntil(start);
+        cpuBefore = processes.cpuSecondsByRole();
+      }
+      sleepUntil(start + (second + 1) * SECOND_NANOS);
+      report.timeline.add(drain(senders));
+      listener.second(second + 1, report.timeline.getLast());
+    }
+    report.cpuSeconds.putAll(processes.cpuSecondsByRole());
+    cpuBefore.forEach((role, used) -> report.cpuSeconds.merge(role, -used, Double::sum));
+    senders.forEach(sender -> report.add(sender.finished.join()));
+    report.timeline.getLast().add(drain(senders));
+    report.seconds = load.seconds();
+    report.offeredRate = load.rate();
+    check(
+        senders.stream().flatMap(it -> it.audit().stream()).toList(),
+        load.fields(false),
+        Tallies.AUDIT,
+        report);
+    return report;
+  }
+
+  /** Sends each query until it is answered, a few times at most, and counts it in the series. */
+  public void check(List<Query> queries, String fields, String series, Report report) {
+    int failures = 0;
+    for (Query query : queries) {
+      // An endpoint that stays down is not worth waiting for, query after query.
+      for (int attempt = failures > AUDIT_ATTEMPTS ? AUDIT_ATTEMPTS : 1; ; attempt++) {
+        try {
+          checkOnce(endpoints.get(attempt % endpoints.size()), query, fields, series, report);
+          break;
+        } catch (IOException failed) {
+          if (attempt == AUDIT_ATTEMPTS) {
+            failures++;
+            report.totals.get(series).count(Count.FAILED, 1);
+            report.problem(query.shape() + ": " + failed.getMessage());
+            break;
+          }
+          sleepUntil(System.nanoTime() + attempt * SECOND_NANOS / 4);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Waits for a time of {@link System#nanoTime}. */
+  public static void sleepUntil(long nanos) {
+    for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+      LockSupport.parkNanos(left);
+    }
+  }
+
+  private void checkOnce(
+      Endpoint endpoint, Query query, String fields, String series, Report report)
+      throws IOException {
+    long start = System.nanoTime();
+    int phase = bulk.phase();
+    Answer answer = endpoint.ask(query, fields);
+    Tally tally = report.totals.get(series);
+    tally.answered((System.nanoTime() - start) / 1000);
+    if (query.judge(answer, bulk.since(phase)) == Query.Verdict.WRONG) {
+      tally.count(Count.WRONG, 1);
+      String description = query.describe(answer);
+      report.problem(
+          "wrong answer to " + description.substring(0, Math.min(2000, description.length())));
+    }
+  }
+
+  private void connect(Options options) throws IOException {
+    List<Connection.Frame> frames =
+        endpoints.stream().map(endpoint -> new Connection.Frame(endpoint, options.get)).toList();
+    List<ChannelFuture> batch = new ArrayList<>();
+    for (int i = 0; i < options.connections; i++) {
+      batch.add(pools.get(i % pools.size()).connect(frames.get(i / pools.size() % frames.size())));
+      if (batch.size() < CONNECT_BATCH && i + 1 < options.connections) {
+        continue;
+      }
+      for (ChannelFuture connecting : batch) {
+        Throwable cause = connecting.awaitUninterruptibly().cause();
+        if (cause != null) {
+          close();
+          throw new IOException(
+              "cannot connect to " + endpoints + ": " + cause.getMessage(), cause);
+        }
+      }
+      batch.clear();
+    }
+  }
+
+  private static Tallies drain(List<Sender> senders) {
+    Tallies sum = new Tallies();
+    senders.stream().map(Sender::drain).toList().forEach(part -> sum.add(part.join()));
+    return sum;
+  }
+}

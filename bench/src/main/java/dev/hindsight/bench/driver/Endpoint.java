@@ -1,0 +1,168 @@
+package dev.hindsight.bench.driver;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.bench.answer.Answer;
+import dev.hindsight.bench.answer.JsonResults;
+import dev.hindsight.bench.traffic.Query;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Set;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** A SPARQL endpoint and how to reach it, with blocking requests for work that is not timed. */
+public final class Endpoint {
+  static final String FORM = "application/x-www-form-urlencoded";
+  static final String RESULTS = "application/sparql-results+json";
+  private static final int CONNECT_MILLIS = 10_000;
+  private static final int QUERY_MILLIS = 60_000;
+
+  /** Writes a request's body. */
+  @FunctionalInterface
+  public interface Body {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private final URI address;
+  private final @Nullable String token;
+  private final @Nullable SslContext tls;
+
+  /** An address with no path is a gateway's, and stands for its {@code /sparql}. */
+  public Endpoint(URI url, @Nullable String token, @Nullable Path caFile) throws IOException {
+    if (url.getHost() == null || !Set.of("http", "https").contains("" + url.getScheme())) {
+      throw new IllegalArgumentException("not an http or https address: " + url);
+    }
+    if (token != null && !token.matches("[!-~]+")) {
+      throw new IllegalArgumentException("a token is printable ASCII without spaces");
+    }
+    this.address = url.getRawPath().length() <= 1 ? url.resolve("/sparql") : url;
+    this.token = token;
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    if (caFile != null) {
+      builder.trustManager(caFile.toFile());
+    }
+    this.tls = url.getScheme().equals("https") ? builder.build() : null;
+  }
+
+  public String host() {
+    return address.getHost();
+  }
+
+  int port() {
+    return address.getPort() >= 0 ? address.getPort() : tls != null ? 443 : 80;
+  }
+
+  @Nullable SslContext tls() {
+    return tls;
+  }
+
+  /** The path of queries, ready for more parameters if {@code open}. */
+  String target(boolean open) {
+    String query = address.getRawQuery();
+    return address.getRawPath()
+        + (query == null ? (open ? "?" : "") : "?" + query + (open ? "&" : ""));
+  }
+
+  /** What follows the target in every request, up to the headers about a body. */
+  String headers() {
+    return " HTTP/1.1\r\nHost: %s:%d\r\nAccept: %s\r\n%s"
+        .formatted(
+            host(),
+            port(),
+            RESULTS,
+            token == null ? "" : "Authorization: Bearer " + token + "\r\n");
+  }
+
+  /** The answer to a query, or null if the response is not a complete result. */
+  public @Nullable Answer ask(Query query, String moreFields) throws IOException {
+    HttpURLConnection connection = open(address);
+    connection.setReadTimeout(QUERY_MILLIS);
+    byte[] body =
+        send(
+            connection,
+            FORM,
+            out -> {
+              out.write(query.form());
+              out.write(moreFields.getBytes(UTF_8));
+            });
+    return JsonResults.read(body, body.length);
+  }
+
+  /** Streams a body to a path beside the query path, such as {@code load?store=a}. */
+  public void stream(String relative, String contentType, Body body) throws IOException {
+    HttpURLConnection connection = open(address.resolve(relative));
+    connection.setChunkedStreamingMode(1 << 16);
+    connection.setRequestProperty("Accept", "application/json");
+    send(connection, contentType, body);
+  }
+
+  /** The text at a path beside the query path. */
+  public String get(String relative) throws IOException {
+    HttpURLConnection connection = open(address.resolve(relative));
+    connection.setReadTimeout(QUERY_MILLIS);
+    connection.setRequestProperty("Accept", "*/*");
+    return new String(response(connection), UTF_8);
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+
+  private HttpURLConnection open(URI uri) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure && tls instanceof JdkSslContext context) {
+      secure.setSSLSocketFactory(context.context().getSocketFactory());
+    }
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
+    connection.setRequestProperty("Accept", RESULTS);
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(CONNECT_MILLIS);
+    return connection;
+  }
+
+  private static byte[] send(HttpURLConnection connection, String contentType, Body body)
+      throws IOException {
+    connection.setDoOutput(true);
+    connection.setRequestProperty("Content-Type", contentType);
+    try (OutputStream out = connection.getOutputStream()) {
+      body.writeTo(out);
+    } catch (IOException failed) {
+      throw new IOException(
+          "cannot send to " + connection.getURL() + ": " + failed.getMessage(), failed);
+    }
+    return response(connection);
+  }
+
+  private static byte[] response(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    try (InputStream in =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      byte[] body = in == null ? new byte[0] : in.readAllBytes();
+      if (status / 100 != 2) {
+        throw new IOException(
+            connection.getURL() + " answered " + excerpt(status, body, body.length));
+      }
+      return body;
+    }
+  }
+
+  /** An error response in one short line. */
+  static String excerpt(int status, byte[] body, int length) {
+    return status
+        + " "
+        + new String(body, 0, Math.min(length, 300), UTF_8).replaceAll("[\\s\\p{Cntrl}]+", " ");
+  }
+}

@@ -1,0 +1,59 @@
+package dev.hindsight.bench.driver;
+
+import java.util.Map;
+
+/**
+ * What one run sends.
+ *
+ * @param rate queries a second in an open loop, or 0 for a closed loop
+ * @param clients in a closed loop, the queries kept in flight
+ * @param warmupSeconds sent before the measured time; its answers are checked too
+ * @param writeShare writes for each query
+ * @param baselineShare the share of queries sent with {@code planner=baseline}
+ * @param groups for some shapes, a series that also counts their queries
+ */
+public record Load(
+    double rate,
+    int clients,
+    int warmupSeconds,
+    int seconds,
+    double writeShare,
+    double baselineShare,
+    boolean cacheOff,
+    Map<String, String> groups) {
+  public Load {
+    if (!(rate > 0 || (rate == 0 && clients > 0)) || rate > 10_000_000) {
+      throw new IllegalArgumentException("the rate or the number of clients must be above 0");
+    }
+    if (seconds < 1 || warmupSeconds < 0) {
+      throw new IllegalArgumentException("a run lasts at least one second");
+    }
+    if (!(writeShare >= 0 && writeShare <= 1 && baselineShare >= 0 && baselineShare <= 1)) {
+      throw new IllegalArgumentException("a share is from 0 to 1");
+    }
+  }
+
+  public Load at(double newRate) {
+    return new Load(
+        newRate, clients, warmupSeconds, seconds, writeShare, baselineShare, cacheOff, groups);
+  }
+
+  public Load lasting(int newWarmupSeconds, int newSeconds) {
+    return new Load(
+        rate, clients, newWarmupSeconds, newSeconds, writeShare, baselineShare, cacheOff, groups);
+  }
+
+  public Load withBaseline(double share) {
+    return new Load(rate, clients, warmupSeconds, seconds, writeShare, share, cacheOff, groups);
+  }
+
+  public Load grouped(Map<String, String> newGroups) {
+    return new Load(
+        rate, clients, warmupSeconds, seconds, writeShare, baselineShare, cacheOff, newGroups);
+  }
+
+  /** The form fields that follow a query. */
+  public String fields(boolean baseline) {
+    return (cacheOff ? "&cache=off" : "") + (baseline ? "&planner=baseline" : "");
+  }
+}

@@ -1,0 +1,114 @@
+package dev.hindsight.bench.workload;
+
+import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.shape.Constants;
+import dev.hindsight.bench.shape.Shape;
+import dev.hindsight.bench.shape.Zipf;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A seeded graph, with the shapes that are asked of it. */
+public final class Workload {
+  public static final long LEAST_EDGES = 100_000;
+  public static final long MOST_EDGES = 6_000_000_000L;
+
+  /** The share of traffic whose shapes never recur. */
+  public static final double ONE_OFF_SHARE = 0.03;
+
+  private static final int REFERENCE_UNITS = 10;
+
+  /** The workloads. */
+  public enum Name {
+    STANDIN,
+    HOSTILE
+  }
+
+  private final Graph graph;
+  private final Constants constants;
+  private final List<String> mirrors;
+  private final Supplier<List<Shape>> recurring;
+  private final Function<SplittableRandom, Shape> oneOffs;
+  private @Nullable List<Shape> shapes;
+
+  private Workload(
+      Graph graph,
+      List<String> mirrors,
+      Supplier<List<Shape>> recurring,
+      Function<SplittableRandom, Shape> oneOffs) {
+    this.graph = graph;
+    this.constants = new Constants(graph);
+    this.mirrors = mirrors;
+    this.recurring = recurring;
+    this.oneOffs = oneOffs;
+  }
+
+  /** The workload with about that many distinct edges. */
+  public static Workload of(Name name, long edges, long seed) {
+    if (edges < LEAST_EDGES || edges > MOST_EDGES) {
+      throw new IllegalArgumentException(
+          "a workload has from 100,000 to 6,000,000,000 edges, not " + edges);
+    }
+    if (name == Name.HOSTILE) {
+      HostileSchema data = new HostileSchema();
+      return new Workload(
+          new Graph(data.schema, seed, 1, 1).resized(edges),
+          HostileSchema.MIRRORS,
+          () -> HostileShapes.ranked(data, seed),
+          random -> HostileShapes.oneOff(data, random));
+    }
+    Graph reference = new Graph(DrugSchema.create(), seed, REFERENCE_UNITS, 1);
+    StandInShapes shapes = new StandInShapes(reference);
+    return new Workload(
+        reference.resized(edges), DrugSchema.MIRRORS, shapes::ranked, shapes::oneOff);
+  }
+
+  /**
+   * This workload with so many copies of each entity, which is how it grows past a million edges.
+   */
+  public Workload inUnits(int units) {
+    return new Workload(graph.inUnits(units), mirrors, recurring, oneOffs);
+  }
+
+  /** How traffic is spread over so many shapes. */
+  public static Zipf popularity(int shapes) {
+    return new Zipf(shapes, 1);
+  }
+
+  public Graph graph() {
+    return graph;
+  }
+
+  public Constants constants() {
+    return constants;
+  }
+
+  public List<String> stores() {
+    return graph.schema().stores();
+  }
+
+  /** Each as {@code cluster up --mirror} takes it: the mirrored store, "=", and its host. */
+  public List<String> mirrors() {
+    return mirrors;
+  }
+
+  /** The recurring shapes, the most popular first. The first call takes a few seconds. */
+  public synchronized List<Shape> shapes() {
+    if (shapes == null) {
+      List<Shape> ranked = recurring.get();
+      shapes =
+          IntStream.range(0, ranked.size())
+              .mapToObj(i -> ranked.get(i).named("%03d-%s".formatted(i + 1, ranked.get(i).form())))
+              .toList();
+    }
+    return shapes;
+  }
+
+  /** A fresh random shape. */
+  public Shape oneOff(SplittableRandom random) {
+    return oneOffs.apply(random).named("one-off");
+  }
+}

@@ -1,0 +1,111 @@
+package dev.hindsight.bench;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.bench.Judge.Fault;
+import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.Endpoint;
+import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.driver.Processes;
+import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Tallies;
+import dev.hindsight.bench.report.Tally;
+import dev.hindsight.bench.report.Tally.Count;
+import dev.hindsight.bench.traffic.ModelTraffic;
+import dev.hindsight.bench.traffic.Traffic;
+import dev.hindsight.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DriverTest {
+  private static final Load LOAD = new Load(100, 0, 0, 1, 1, 0.3, true, Map.of());
+  private static final Workload WORKLOAD = Workload.of(Workload.Name.HOSTILE, 100_000, 3);
+  private static final Traffic TRAFFIC =
+      new ModelTraffic(WORKLOAD, new ModelTraffic.Options(300, 0, false));
+  private static Judge judge;
+
+  @BeforeAll
+  static void load() throws IOException {
+    judge = new Judge();
+    new Showcase(100_000, 3).load(judge.url(), _ -> {});
+  }
+
+  @AfterAll
+  static void stop() {
+    judge.close();
+  }
+
+  @Test
+  void writesLeaveEveryAnswerRightAndPassTheAudit(@TempDir Path folder) throws IOException {
+    Report report = run(Fault.NONE, LOAD, false);
+
+    assertEquals(Set.of(), report.problems);
+    assertTrue(report.correct());
+    assertEquals(report.queries().requests(), report.queries().count(Count.VERIFIED));
+    assertEquals(report.queries().requests(), report.totals.get(Tallies.WRITES).answered());
+    assertTrue(report.totals.get(Tallies.AUDIT).answered() > 0);
+
+    report.write(folder.resolve("report.json"));
+    Report merged = Report.read(folder.resolve("report.json"));
+    merged.add(report);
+    assertEquals(2 * report.throughput(), merged.throughput());
+    assertEquals(report.queries().millis(50), merged.queries().millis(50));
+  }
+
+  @Test
+  void aClosedLoopWorksOverGet() throws IOException {
+    Report report = run(Fault.NONE, new Load(0, 3, 0, 1, 0, 0, true, Map.of()), true);
+
+    assertEquals(Set.of(), report.problems);
+    assertEquals(report.queries().requests(), report.queries().count(Count.VERIFIED));
+  }
+
+  @Test
+  void aMissingRowIsAWrongAnswer() throws IOException {
+    assertTrue(run(Fault.DROP_A_ROW, LOAD, false).queries().count(Count.WRONG) > 0);
+  }
+
+  @Test
+  void aResultThatIsCutShortIsAWrongAnswer() throws IOException {
+    Tally queries = run(Fault.CUT_SHORT, LOAD, false).queries();
+
+    assertEquals(queries.requests(), queries.count(Count.WRONG));
+  }
+
+  @Test
+  void forgottenWritesFailTheProbesAndTheAudit() throws IOException {
+    Report report = run(Fault.FORGET_WRITES, LOAD, false);
+
+    assertEquals(0, report.queries().count(Count.WRONG));
+    assertTrue(report.totals.get(Tallies.PROBES).count(Count.WRONG) > 0);
+    assertTrue(report.totals.get(Tallies.AUDIT).count(Count.WRONG) > 0);
+    assertFalse(report.correct());
+  }
+
+  @Test
+  void refusalsAreInfinitelySlow() throws IOException {
+    Report report = run(Fault.REFUSE, LOAD, false);
+
+    assertEquals(Double.POSITIVE_INFINITY, report.queries().millis(50));
+    assertFalse(report.sustained());
+  }
+
+  private static Report run(Fault fault, Load load, boolean get) throws IOException {
+    judge.fault = fault;
+    var options = new Driver.Options(8, 2, get, Duration.ofMinutes(1));
+    List<Endpoint> endpoints = List.of(new Endpoint(judge.url(), null, null));
+    try (Driver driver = new Driver(endpoints, TRAFFIC, new Processes(), options)) {
+      return driver.run(load, (_, _) -> {});
+    }
+  }
+}
