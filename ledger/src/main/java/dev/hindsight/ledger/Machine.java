@@ -17,6 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -25,6 +26,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
@@ -36,6 +38,7 @@ final class Machine extends BaseStateMachine {
   private final Object lock = new Object();
   private volatile LedgerState state = new LedgerState(Layout.EMPTY);
   private volatile Catalog catalog = state.catalog();
+  private volatile @Nullable SnapshotInfo latestSnapshot;
   private volatile Runnable onAdvance = () -> {};
 
   Feed feed() {
@@ -84,6 +87,7 @@ final class Machine extends BaseStateMachine {
       state = MemberFolder.readSnapshot(file);
       // Ratis does not sync a snapshot that it has received.
       MemberFolder.sync(file);
+      latestSnapshot = snapshot;
       setLastAppliedTermIndex(snapshot.getTermIndex());
       publish();
     }
@@ -134,10 +138,17 @@ final class Machine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     MemberFolder.writeSnapshot(file.toPath(), state);
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(
-            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
+    latestSnapshot =
+        storage.updateLatestSnapshot(
+            new SingleFileSnapshotInfo(
+                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
     return last.getIndex();
+  }
+
+  /** Ratis asks on every append, and its storage lists the folder each time that it has none. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
   }
 
   @Override

@@ -63,6 +63,7 @@ final class Member implements AutoCloseable {
   private volatile boolean damaged;
   private volatile boolean trusted;
   private volatile boolean cutOff;
+  private volatile @Nullable String refusal;
   private @Nullable CompletableFuture<Receipt> barrier;
   private long tickedNanos = System.nanoTime();
   private long ledNanos = System.nanoTime();
@@ -91,8 +92,7 @@ final class Member implements AutoCloseable {
                     members.names().stream()
                         .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
                         .toList()))
-            .setProperties(
-                RaftSettings.of(folder.raft(GROUP.getUuid().toString()), entriesPerSnapshot))
+            .setProperties(RaftSettings.of(folder.raft(), entriesPerSnapshot))
             .setParameters(parameters)
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -109,11 +109,13 @@ final class Member implements AutoCloseable {
     proposer = new Proposer(raft, members, machine.feed());
   }
 
-  /** Ratis starts without a snapshot or segment that has gone missing, and then applies nothing. */
+  /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */
   private void requireNoGap() throws IOException {
     long applied = machine.getLastAppliedTermIndex().getIndex();
-    if (raft.getRaftLog().getStartIndex() > applied + 1) {
-      throw new IOException("the log lacks the entry after " + applied);
+    TermIndex last = raft.getRaftLog().getLastEntryTermIndex();
+    if (last != null
+        && (raft.getRaftLog().getStartIndex() > applied + 1 || last.getIndex() < applied)) {
+      throw new IOException("the log does not meet the snapshot, which ends at entry " + applied);
     }
   }
 
@@ -127,29 +129,9 @@ final class Member implements AutoCloseable {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
       case SUBMIT -> submit(in, request);
-      case RAFT_READ -> raftRead(in);
+
       default -> receiver.handle(kind, in);
     };
-  }
-
-  private CompletableFuture<byte[]> raftRead(Decoder in) {
-    ReadService service = answering(raft.getInfo().isLeaderReady());
-    try {
-      return proposer
-          .submit(
-              org.apache.ratis.protocol.RaftClientRequest.readRequestType(),
-              org.apache.ratis.protocol.Message.EMPTY)
-          .handle(
-              (reply, failure) -> {
-                if (failure != null || !reply.isSuccess()) {
-                  throw notReady("does not lead the ledger");
-                }
-                return true;
-              })
-          .thenCompose(_ -> service.read(in));
-    } catch (IOException failure) {
-      throw notReady("does not lead the ledger");
-    }
   }
 
   private ReadService answering(boolean inTouch) {
@@ -187,6 +169,9 @@ final class Member implements AutoCloseable {
   }
 
   String state() {
+    if (refusal != null) {
+      return LedgerAdmin.NOT_RESTORED + refusal;
+    }
     if (!trusted) {
       return "waiting for " + gate.waitingFor();
     }
@@ -207,15 +192,16 @@ final class Member implements AutoCloseable {
         Objects.toString(raft.getInfo().getLeaderId(), ""),
         raft.getInfo().getCurrentTerm(),
         last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()),
-        machine.catalog().version());
+        machine.catalog().version(),
+        state());
   }
 
   /** One step towards being trusted: ask the others, write a barrier, see whether it is applied. */
   void join() throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
       if (barrier.join().outcome() instanceof Outcome.Refused refused) {
-        throw new HindsightException(
-            ErrorCode.BAD_REQUEST, "the ledger was not restored: " + refused.message());
+        refusal = refused.message();
+        return;
       }
       if (machine.getLastAppliedTermIndex().getIndex() >= barrier.join().index()) {
         folder.repaired();

@@ -67,10 +67,20 @@ final class MemberFolder implements AutoCloseable {
     }
   }
 
-  /** The folder for Ratis, without its list of members: that file has no checksum. */
-  Path raft(String group) throws IOException {
-    Files.deleteIfExists(raft.resolve(group).resolve("current").resolve("raft-meta.conf"));
-    return Files.createDirectories(raft);
+  /**
+   * The folder for Ratis, without the files that it can do without but trusts blindly: its list of
+   * members, and its digests of snapshots, which have checksums of their own.
+   */
+  Path raft() throws IOException {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(raft))) {
+      for (Path file :
+          files
+              .filter(path -> path.endsWith("raft-meta.conf") || path.toString().endsWith(".md5"))
+              .toList()) {
+        Files.delete(file);
+      }
+    }
+    return raft;
   }
 
   boolean isDamaged() {

@@ -11,6 +11,7 @@ import dev.hindsight.core.Encoder;
  * @param damaged whether it set its folder aside and has not caught up since
  * @param leader whom it takes for the leader, or the empty string
  * @param version the last that it has applied
+ * @param state as {@link LedgerServer#state} gives it
  */
 public record MemberStatus(
     String name,
@@ -20,7 +21,8 @@ public record MemberStatus(
     String leader,
     long term,
     LogEnd log,
-    long version) {
+    long version,
+    String state) {
   /** The last entry of a Raft log. The greater is the better log. */
   public record LogEnd(long term, long index) implements Comparable<LogEnd> {
     public static final LogEnd EMPTY = new LogEnd(0, -1);
@@ -42,6 +44,7 @@ public record MemberStatus(
         .number(log.term)
         .signed(log.index)
         .number(version)
+        .string(state)
         .toBytes();
   }
 
@@ -54,6 +57,7 @@ public record MemberStatus(
         in.string(),
         in.number(),
         new LogEnd(in.number(), in.signed()),
-        in.number());
+        in.number(),
+        in.string());
   }
 }

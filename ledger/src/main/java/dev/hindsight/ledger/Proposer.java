@@ -32,8 +32,13 @@ final class Proposer implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final long LEARN_TIMEOUT_MILLIS = 2_000;
 
-  /** An entry costs far more than a command, so entries are spaced out under load. */
-  private static final long PACE_NANOS = Long.getLong("hindsight.ledger.pace", 3_000_000);
+  /**
+   * An entry costs a hundred times what a command does, so the more commands the last one held, the
+   * longer the next one waits. A lone writer never waits.
+   */
+  private static final long PACE_NANOS_PER_COMMAND = 1_500_000;
+
+  private static final long MAX_PACE_NANOS = Long.getLong("hindsight.ledger.pace", 8_000_000);
 
   private record Waiting(byte[] command, CompletableFuture<byte[]> receipt) {}
 
@@ -82,7 +87,8 @@ final class Proposer implements AutoCloseable {
         queuedBytes.addAndGet(-bytes);
         commit(batch, bytes);
         if (bytes < BATCH_BYTES) {
-          LockSupport.parkNanos(beganNanos + PACE_NANOS - System.nanoTime());
+          long paceNanos = Math.min(MAX_PACE_NANOS, (batch.size() - 1) * PACE_NANOS_PER_COMMAND);
+          LockSupport.parkNanos(beganNanos + paceNanos - System.nanoTime());
         }
       } catch (InterruptedException | ExecutionException | IOException | RuntimeException failure) {
         fail(batch, failure.toString());
@@ -99,11 +105,17 @@ final class Proposer implements AutoCloseable {
     Encoder entry =
         new Encoder(bytes + 16)
             .list(batch, (out, waiting) -> out.raw(waiting.command, 0, waiting.command.length));
-    RaftClientReply reply =
-        submit(
-                RaftClientRequest.writeRequestType(),
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(raft.getId())
+            .setGroupId(raft.getMemberId().getGroupId())
+            .setCallId(++callId)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(
                 Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.array(), 0, entry.size())))
-            .get();
+            .build();
+    RaftClientReply reply = raft.getRaftServer().submitClientRequestAsync(request).get();
     if (!reply.isSuccess()) {
       throw reply.getException();
     }
@@ -124,20 +136,6 @@ final class Proposer implements AutoCloseable {
                     .complete(Receipt.toBytes(reply.getLogIndex(), outcomes.get(i)));
               }
             });
-  }
-
-  synchronized CompletableFuture<RaftClientReply> submit(
-      RaftClientRequest.Type type, Message message) throws IOException {
-    return raft.getRaftServer()
-        .submitClientRequestAsync(
-            RaftClientRequest.newBuilder()
-                .setClientId(clientId)
-                .setServerId(raft.getId())
-                .setGroupId(raft.getMemberId().getGroupId())
-                .setCallId(++callId)
-                .setType(type)
-                .setMessage(message)
-                .build());
   }
 
   /** Even an entry with no new version needs this: it may answer a repeat of an earlier write. */

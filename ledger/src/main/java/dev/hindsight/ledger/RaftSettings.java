@@ -11,8 +11,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where the ledger departs from Ratis' defaults, and why. */
 final class RaftSettings {
-  /** About a minute of steady writing. */
-  static final long ENTRIES_PER_SNAPSHOT = 20_000;
+  /** About two minutes of steady writing. */
+  static final long ENTRIES_PER_SNAPSHOT = 15_000;
 
   private static final int MAX_ENTRY_BYTES =
       RemoteLedger.MAX_COMMAND_BYTES + Proposer.BATCH_BYTES + (64 << 10);
@@ -23,7 +23,6 @@ final class RaftSettings {
     RaftProperties settings = new RaftProperties();
     RaftConfigKeys.Rpc.setType(settings, new RaftOverWire());
     RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
-    RaftServerConfigKeys.Read.setOption(settings, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
 
     RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(300));
     RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(500));

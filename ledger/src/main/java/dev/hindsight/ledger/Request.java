@@ -19,8 +19,7 @@ enum Request {
   OVERRIDE,
   RAFT_VOTE,
   RAFT_APPEND,
-  RAFT_SNAPSHOT,
-  RAFT_READ;
+  RAFT_SNAPSHOT;
 
   private static final Request[] ALL = values();
 

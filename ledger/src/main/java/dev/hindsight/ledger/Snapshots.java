@@ -71,9 +71,8 @@ final class Snapshots {
       waiting = new HashMap<>();
     }
     beganNanos = System.nanoTime();
-    (Boolean.getBoolean("hindsight.ledger.raftRead")
-            ? raftRead()
-            : new ReadRound(members, copy, readerId, home).run())
+    new ReadRound(members, copy, readerId, home)
+        .run()
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
@@ -90,31 +89,6 @@ final class Snapshots {
               beginNext(home);
               own.forEach(finish);
             });
-  }
-
-  /**
-   * Raft's linearizable read, through the leader. Kept to be measured against the leaderless one.
-   */
-  private CompletableFuture<ReadRound.Result> raftRead() {
-    byte[] request =
-        News.NONE
-            .encode(Request.RAFT_READ.begin().fixed(readerId).signed(copy.version()))
-            .toBytes();
-    return new Delivery<>(
-            members,
-            request,
-            20,
-            4_000,
-            reply -> {
-              long pace = reply.number();
-              News news = News.decode(reply);
-              if (reply.hasMore() && reply.number() > copy.version()) {
-                copy.jumpTo(Catalog.decode(reply));
-              }
-              copy.follow(news);
-              return new ReadRound.Result(requireNonNull(copy.catalog()), pace);
-            })
-        .run();
   }
 
   private void beginNext(ScheduledExecutorService last) {

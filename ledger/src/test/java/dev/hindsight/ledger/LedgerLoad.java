@@ -119,7 +119,7 @@ final class LedgerLoad {
           int client = turn.incrementAndGet() % clients.size();
           networks.get(client).loops().execute(() -> read(clients.get(client), due));
         });
-    Thread.sleep(15_000);
+    Thread.sleep(Duration.ofSeconds(Long.getLong("warmUpSeconds", 40)));
     writeMicros.reset();
     readMicros.reset();
     Duration cpuBefore = cpu();

@@ -1,0 +1,147 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * An operator's commands to the members themselves, for when the ledger will not start. They block.
+ *
+ * <p>Both need a majority of the members to be running; a lost one is started on an empty folder.
+ * Both skip many versions, so that no version is ever used for two different writes.
+ */
+public final class LedgerAdmin {
+  static final String NOT_RESTORED = "not restored: ";
+
+  private static final long CALL_TIMEOUT_MILLIS = 2_000;
+  private static final long POLL_MILLIS = 100;
+  private static final int POLLS = 600;
+
+  /**
+   * What one replica holds.
+   *
+   * @param applied the last commit that it has applied
+   * @param recent as many of its applied commits as it remembers
+   * @param staged the writes whose batches it holds and has not applied
+   */
+  public record ReplicaReport(int shard, long applied, List<Link> recent, Set<WriteId> staged) {}
+
+  private final Members members;
+
+  public LedgerAdmin(Network network, List<String> members) {
+    this.members = new Members(network, members);
+  }
+
+  /** Of the members that answer. */
+  public List<MemberStatus> statuses() {
+    return members.statuses(members.names(), false, CALL_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Resumes from the best log among the running members, without waiting for the rest. That loses
+   * commits if one of them has lost data and only an absent member has it.
+   */
+  public void override() {
+    rebuild(List.of(), CommitRecord.builder());
+  }
+
+  /**
+   * Resumes from the best surviving log, or from none, plus every commit that some replica applied.
+   *
+   * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
+   *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
+   */
+  public void rebuild(List<ReplicaReport> replicas, CommitRecordBuilder contents) {
+    List<MemberStatus> before = statuses();
+    if (before.size() < members.majority()) {
+      throw new HindsightException(
+          ErrorCode.LEDGER_UNREACHABLE,
+          "%d of the ledger's members %s must run, and %d do; start a lost one on an empty folder"
+              .formatted(members.majority(), members.names(), before.size()));
+    }
+    if (isWorking(before) && !isBehind(before, replicas)) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "the ledger is working, and is left as it is");
+    }
+    List<String> present =
+        before.stream()
+            .sorted(Comparator.comparing(MemberStatus::log).reversed())
+            .map(MemberStatus::name)
+            .toList();
+    Command restore =
+        new Command.Restore(
+            ThreadLocalRandom.current().nextLong() | 1,
+            tails(replicas),
+            contents.build(new WriteId(0, 0, 0)));
+    byte[] request =
+        Codec.command(Request.OVERRIDE.begin().list(present, Encoder::string), restore).toBytes();
+    present.forEach(member -> Fiber.await(members.call(member, request, CALL_TIMEOUT_MILLIS)));
+    List<MemberStatus> now = List.of();
+    for (int poll = 0;
+        poll < POLLS && now.stream().noneMatch(status -> status.state().startsWith(NOT_RESTORED));
+        poll++) {
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+      now = members.statuses(present, false, CALL_TIMEOUT_MILLIS);
+      if (isWorking(now)) {
+        return;
+      }
+    }
+    throw new HindsightException(
+        ErrorCode.LEDGER_UNREACHABLE,
+        "the ledger did not start: "
+            + now.stream()
+                .map(status -> status.name() + " is " + status.state())
+                .collect(Collectors.joining("; ")));
+  }
+
+  private boolean isWorking(List<MemberStatus> statuses) {
+    return statuses.stream().filter(MemberStatus::trusted).count() >= members.majority();
+  }
+
+  /** As when every member was lost, and they have formed a new, empty ledger. */
+  private static boolean isBehind(List<MemberStatus> statuses, List<ReplicaReport> replicas) {
+    long version = statuses.stream().mapToLong(MemberStatus::version).max().orElseThrow();
+    return replicas.stream().anyMatch(replica -> replica.applied > version);
+  }
+
+  /** A write that one shard has applied is committed on each shard that still has it staged. */
+  static List<Command.Tail> tails(List<ReplicaReport> replicas) {
+    TreeMap<Long, WriteId> commits = new TreeMap<>();
+    replicas.forEach(
+        replica -> replica.recent.forEach(link -> commits.put(link.version(), link.id())));
+    List<Command.Tail> tails = new ArrayList<>();
+    replicas.stream()
+        .collect(Collectors.groupingBy(ReplicaReport::shard, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (shard, copies) -> {
+              long base = copies.stream().mapToLong(ReplicaReport::applied).max().orElseThrow();
+              List<Link> links = new ArrayList<>();
+              commits
+                  .tailMap(base, false)
+                  .forEach(
+                      (version, id) -> {
+                        if (copies.stream().anyMatch(copy -> copy.staged.contains(id))) {
+                          links.add(
+                              new Link(
+                                  version, links.isEmpty() ? base : links.getLast().version(), id));
+                        }
+                      });
+              tails.add(new Command.Tail(shard, base, links));
+            });
+    return tails;
+  }
+}
