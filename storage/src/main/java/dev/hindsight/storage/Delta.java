@@ -23,7 +23,8 @@ final class Delta {
   private static final int TRIPLE = 3;
   private static final int CHAINS = 4;
 
-  private final int capacity;
+  final int capacity;
+
   private final byte[][] terms;
   private final int[] termBuckets;
 

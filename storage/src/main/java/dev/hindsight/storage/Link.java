@@ -92,7 +92,7 @@ final class Link {
     return base == 0 ? ordinal : ids[ordinal];
   }
 
-  /** The ordinal of a term, or 0 if the layer lacks it. */
+  /** The ordinal of a term. If the layer lacks it, 0, or for a delta one that no row uses. */
   int ordinal(int id) {
     if (id > base) {
       return id - base <= capacity ? id - base : 0;

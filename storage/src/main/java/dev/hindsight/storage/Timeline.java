@@ -22,6 +22,9 @@ final class Timeline {
 
   static final int MAX_RETIRED = 32;
 
+  /** Bounds the grace period's memory: a delta takes about 300 bytes for each entry. */
+  private static final int MAX_RETIRED_ENTRIES = 12 * MAX_DELTA_ENTRIES;
+
   private static final int MIN_DELTA_ENTRIES = 256;
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -127,11 +130,7 @@ final class Timeline {
 
   private void seal(long version, List<Layer> more, int room) {
     Generation current = current();
-    Stack sealed = current.sealed;
-    if (current.delta.size() > 0) {
-      sealed = sealed.plus(List.of(current.delta.at(Long.MAX_VALUE, current.delta.commits())));
-    }
-    sealed = sealed.plus(more);
+    Stack sealed = current.at(Long.MAX_VALUE).plus(more);
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
     Generation next = new Generation(version, sealed, new Delta(capacity));
@@ -170,6 +169,7 @@ final class Timeline {
   private void expire() {
     while (!retiredNanos.isEmpty()
         && (retiredNanos.size() > MAX_RETIRED
+            || retiredEntries() > MAX_RETIRED_ENTRIES
             || System.nanoTime() - retiredNanos.getFirst() >= GRACE_NANOS)) {
       retiredNanos.removeFirst();
       dropOldest();
@@ -179,6 +179,10 @@ final class Timeline {
       CompletableFuture.delayedExecutor(GRACE_NANOS, TimeUnit.NANOSECONDS, Background.THREADS)
           .execute(this::expireOnTimer);
     }
+  }
+
+  private int retiredEntries() {
+    return Arrays.stream(generations).skip(1).mapToInt(retired -> retired.delta.capacity).sum();
   }
 
   private synchronized void expireOnTimer() {
