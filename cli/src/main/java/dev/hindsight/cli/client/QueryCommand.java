@@ -2,7 +2,7 @@ package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.cli.config.Json;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +22,9 @@ public final class QueryCommand implements Callable<Integer> {
   private static final String JSON_TYPE = "application/sparql-results+json";
 
   /** What suits each form of query when no format is asked for. */
-  private static final String PLAIN = TSV_TYPE + ", text/turtle, " + JSON_TYPE + ";q=0.5";
+  private static final String PLAIN = TSV_TYPE + ", text/turtle";
+
+  private static final int ASK_BYTES = 32;
 
   /** A long table is aligned in pages, so that it needs no more memory than a short one. */
   private static final int PAGE_ROWS = 1000;
@@ -65,11 +67,12 @@ public final class QueryCommand implements Callable<Integer> {
                   .header("Accept", format == null ? PLAIN : format.accept));
       String type = response.headers().firstValue("Content-Type").orElse("");
       boolean asTable = format == null ? Progress.onTerminal() : format == Format.TABLE;
-      try (InputStream body = response.body()) {
-        if (asTable && type.startsWith(TSV_TYPE)) {
+      try (InputStream body = new BufferedInputStream(response.body())) {
+        String truth = (asTable || format == null) ? truthIn(body) : null;
+        if (truth != null) {
+          System.out.println(truth);
+        } else if (asTable && type.startsWith(TSV_TYPE)) {
           printTable(new BufferedReader(new InputStreamReader(body, UTF_8)));
-        } else if ((asTable || format == null) && type.startsWith(JSON_TYPE)) {
-          System.out.println(Json.MAPPER.readTree(body).path("boolean").asText());
         } else {
           copy(body);
         }
@@ -78,6 +81,14 @@ public final class QueryCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The answer of an ASK, which TSV gives as a table of one cell. Anything else is left unread. */
+  private static @Nullable String truthIn(InputStream body) throws IOException {
+    body.mark(ASK_BYTES);
+    String start = new String(body.readNBytes(ASK_BYTES), UTF_8);
+    body.reset();
+    return start.matches("\\?_askResult\n(true|false)\n") ? start.split("\n")[1] : null;
   }
 
   /** Unlike {@code System.out}, this notices a full disk or a closed pipe. */
