@@ -1,6 +1,7 @@
 package dev.hindsight.engine;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
@@ -36,10 +37,7 @@ final class MatchOperator implements Operator {
   public boolean run(Run anyRun, Batch input, Sink sink) {
     ShardRun run = (ShardRun) anyRun;
     ShardView.Cursor cursor = run.view().cursor();
-    int[] ids = new int[PLACES];
-    for (int place = 0; place < operands.size(); place++) {
-      ids[place] = run.constant(operands.get(place));
-    }
+    int[] ids = constants(run);
     boolean firstOnly = plan.firstOnly() && !repeatsVariable;
     int capacity = Math.min(run.batchRows(), Math.max(32, 2 * input.size()));
     int[][] found = grow(new int[PLACES][], capacity);
@@ -73,6 +71,25 @@ final class MatchOperator implements Operator {
       }
     }
     return count == 0 || output(input, origins, found, count).pushTo(sink);
+  }
+
+  /** The operator of a {@link Plan.Count}, which runs on the unit batch. */
+  Operator counting(int slot) {
+    return (anyRun, unit, sink) -> {
+      ShardRun run = (ShardRun) anyRun;
+      ShardView.Cursor cursor = run.view().cursor();
+      long count = run.seek(cursor, constants(run), plan.graph() != null) ? cursor.skipAll() : 0;
+      return count == 0
+          || sink.accept(unit.with(slot, new int[] {run.intern(Term.integer(count))}));
+    };
+  }
+
+  private int[] constants(Run run) {
+    int[] ids = new int[PLACES];
+    for (int place = 0; place < operands.size(); place++) {
+      ids[place] = run.constant(operands.get(place));
+    }
+    return ids;
   }
 
   private int[][] grow(int[][] found, int capacity) {

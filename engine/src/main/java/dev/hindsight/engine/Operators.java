@@ -13,6 +13,7 @@ public final class Operators {
   public static Operator compile(Plan plan) {
     return switch (plan) {
       case Plan.Match match -> new MatchOperator(match);
+      case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern).counting(slot);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
       case Plan.Filter(var condition) -> filter(Evaluator.compile(condition));
       case Plan.Bind(var slot, var value) -> bind(slot, value);

@@ -23,6 +23,12 @@ public sealed interface Plan {
       boolean firstOnly)
       implements Plan {}
 
+  /**
+   * Binds a slot to the number of matches of a pattern that repeats no variable, without reading
+   * them.
+   */
+  record Count(Match pattern, int slot) implements Plan {}
+
   /** Stages, each feeding the next. */
   record Sequence(List<Stage> stages) implements Plan {}
 

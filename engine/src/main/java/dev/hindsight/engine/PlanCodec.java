@@ -59,6 +59,7 @@ public final class PlanCodec {
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
+      case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
       case Plan.External _ ->
           throw new IllegalArgumentException("only a gateway can run this plan");
     };
@@ -107,6 +108,7 @@ public final class PlanCodec {
               in.number());
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), in.number(), in.number());
+      case 16 -> count(child.get(), in.natural());
       default -> throw Decoder.malformed("unknown kind of plan");
     };
   }
@@ -121,6 +123,13 @@ public final class PlanCodec {
         places.get(2),
         places.size() == 4 ? places.get(3) : null,
         firstOnly);
+  }
+
+  private static Plan count(Plan pattern, int slot) {
+    if (pattern instanceof Plan.Match match) {
+      return new Plan.Count(match, slot);
+    }
+    throw Decoder.malformed("a count needs a pattern");
   }
 
   private static Encoder expression(Encoder out, Expression expression) {

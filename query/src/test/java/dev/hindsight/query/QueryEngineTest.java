@@ -88,6 +88,9 @@ class QueryEngineTest {
         stores.select(small, PREFIX + "SELECT * { ?s :p ?o }", new ArrayList<>());
 
     assertEquals(50_000, rows.size());
+    assertEquals(
+        List.of("50000"),
+        text(stores.select(small, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", new ArrayList<>())));
     assertEquals(50_000, new HashSet<>(rows).size());
     var tooMuch =
         assertThrows(
@@ -112,6 +115,23 @@ class QueryEngineTest {
 
     assertTrue(stats.getFirst().work().cells() < 500, stats.toString());
     assertEquals(0, stores.openCursors());
+  }
+
+  @Test
+  void aCountReadsNothingThatCannotOverlap() {
+    insert(1, numbered(0, 30_000));
+    insert(0, "a p b", "a q 1");
+    List<RunStats> stats = new ArrayList<>();
+
+    assertEquals(
+        List.of("30002"),
+        text(
+            stores.select(
+                new QueryEngine(stores, Endpoints.NONE),
+                "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
+                stats)));
+
+    assertEquals(0, stats.getFirst().work().entries());
   }
 
   @Test

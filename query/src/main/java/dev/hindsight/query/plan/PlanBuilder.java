@@ -349,6 +349,13 @@ public final class PlanBuilder {
       return block(subquery.body(), Bound.NOTHING, demand);
     }
     Algebra modifier = subquery.modifiers().get(depth);
+    Plan count =
+        shipped == null && mode == Mode.FRAGMENTS
+            ? QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets())
+            : null;
+    if (count != null) {
+      return count;
+    }
     Modifiers.expressions(modifier).forEach(this::noted);
     Demand below = Modifiers.below(modifier, demand);
     long neededBelow =

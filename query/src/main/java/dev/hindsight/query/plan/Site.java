@@ -18,6 +18,10 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
     long stores = sources.of(item.id());
     return switch (item.operation()) {
       case Pattern pattern -> new Site(stores, pattern.subject(), pattern.variables());
+      case Operation.Subquery subquery
+          when !subquery.modifiers().isEmpty()
+              && QuickCount.applies(subquery.modifiers().getLast(), subquery.body()) ->
+          null;
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
           new Site(stores, null, item.variables().mentioned());

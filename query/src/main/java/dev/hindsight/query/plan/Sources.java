@@ -39,6 +39,10 @@ public final class Sources {
     return masks[item];
   }
 
+  Catalog catalog() {
+    return catalog;
+  }
+
   Layout layout() {
     return catalog.layout();
   }

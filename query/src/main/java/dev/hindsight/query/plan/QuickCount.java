@@ -1,0 +1,213 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Operators;
+import dev.hindsight.engine.Plan;
+import dev.hindsight.engine.Run;
+import dev.hindsight.engine.Sink;
+import dev.hindsight.engine.fragment.Fragment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the matches of one pattern from the stores' indexes. Stores whose namespaces prove that
+ * they share no triple just say how many they hold. Only the triples of the others are read, to
+ * leave out those already counted.
+ *
+ * @param counts each gives numbers in {@code slots[0]}
+ * @param remainders each gives rows to be counted
+ */
+record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
+    implements Operator {
+  private static final int MAX_PREDICATES = 1000;
+
+  static boolean applies(Algebra modifier, Block body) {
+    return modifier instanceof Algebra.Group(_, var keys, var aggregates)
+        && keys.isEmpty()
+        && !aggregates.isEmpty()
+        && body.items().size() == 1
+        && body.items().getFirst().operation() instanceof Pattern pattern
+        && !(pattern.predicate() instanceof Operand.Parameter)
+        && places(pattern).filter(Operand.Variable.class::isInstance).count()
+            == pattern.variables().size()
+        && aggregates.stream()
+            .allMatch(
+                each ->
+                    each.kind() == Aggregate.Kind.COUNT
+                        && !each.distinct()
+                        && each.arguments().stream()
+                            .allMatch(
+                                argument ->
+                                    argument instanceof Operand operand
+                                        && pattern.variables().has(operand)));
+  }
+
+  /** The plan of such a count, or null if this is something else. */
+  static @Nullable Plan of(
+      Algebra modifier, Block body, Sources sources, Leaves leaves, int keySlot, boolean forgets) {
+    if (!applies(modifier, body)) {
+      return null;
+    }
+    Item item = body.items().getFirst();
+    Pattern whole = (Pattern) item.operation();
+    Catalog catalog = sources.catalog();
+    Term fixed = whole.fixedPredicate();
+    Collection<Term> predicates = fixed == null ? catalog.summary().predicates() : List.of(fixed);
+    if (predicates.size() > MAX_PREDICATES) {
+      return null;
+    }
+    int[] slots =
+        ((Algebra.Group) modifier).aggregates().stream().mapToInt(Aggregate::slot).toArray();
+    int[] parameters =
+        places(whole)
+            .flatMap(
+                place ->
+                    place instanceof Operand.Parameter(int index)
+                        ? Stream.of(index)
+                        : Stream.empty())
+            .mapToInt(Integer::intValue)
+            .toArray();
+    int[] none = {};
+    QuickCount count = new QuickCount(new ArrayList<>(), new ArrayList<>(), slots);
+    for (Term predicate : predicates) {
+      Pattern pattern =
+          new Pattern(
+              whole.subject(), new Operand.Constant(predicate), whole.object(), whole.graph());
+      Plan.Match match =
+          new Plan.Match(
+              pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph(), false);
+      long stores = sources.of(item.id()) & catalog.summary().stores(predicate);
+      long apart = pattern.graph() == null ? apart(catalog, predicate, stores) : stores;
+      BiFunction<Fragment, Long, Operator> remote =
+          (fragment, mask) ->
+              leaves.remote(
+                  new Leaves.Dispatch(
+                      fragment,
+                      mask,
+                      pattern,
+                      keySlot,
+                      Plan.Stage.UNCOUNTED,
+                      Long.MAX_VALUE,
+                      forgets && fragment.plan() == match && fragment.keys().length == 0));
+      count.counts.add(
+          remote.apply(
+              new Fragment(
+                  new Plan.Count(match, slots[0]),
+                  keySlot + 2,
+                  0,
+                  parameters,
+                  none,
+                  new int[] {slots[0]},
+                  true),
+              apart));
+      if (apart != stores) {
+        int[] variables = pattern.variables().toArray();
+        Operator rest =
+            remote.apply(
+                new Fragment(match, keySlot + 2, 0, parameters, none, variables, false),
+                stores & ~apart);
+        Operator held =
+            remote.apply(
+                new Fragment(match, keySlot + 2, 0, parameters, variables, none, true), apart);
+        count.remainders.add(without(rest, held, slots[0]));
+      }
+    }
+    return new Plan.External(count);
+  }
+
+  @Override
+  public boolean run(Run run, Batch unit, Sink sink) {
+    prefetch(run, unit);
+    long[] total = {0};
+    for (Operator count : counts) {
+      count.run(
+          run,
+          unit,
+          numbers -> {
+            for (int row = 0; row < numbers.size(); row++) {
+              total[0] += Long.parseLong(run.terms().term(numbers.value(slots[0], row)).text());
+            }
+            return true;
+          });
+    }
+    for (Operator remainder : remainders) {
+      remainder.run(
+          run,
+          unit,
+          rows -> {
+            total[0] += rows.size();
+            return true;
+          });
+    }
+    Batch result = unit;
+    for (int slot : slots) {
+      result = result.with(slot, new int[] {run.terms().intern(Term.integer(total[0]))});
+    }
+    return sink.accept(result);
+  }
+
+  @Override
+  public void prefetch(Run run, Batch unit) {
+    counts.forEach(count -> count.prefetch(run, unit));
+  }
+
+  /** Stores of which no two can hold the same triple, the largest first. */
+  private static long apart(Catalog catalog, Term predicate, long stores) {
+    Summary summary = catalog.summary();
+    List<Integer> chosen = new ArrayList<>();
+    BitSet.valueOf(new long[] {stores}).stream()
+        .boxed()
+        .sorted(Comparator.comparingLong(store -> -catalog.counts(store, predicate).triples()))
+        .forEachOrdered(
+            store -> {
+              if (chosen.stream()
+                  .noneMatch(
+                      other ->
+                          summary
+                                  .subjects(store, predicate)
+                                  .intersects(summary.subjects(other, predicate))
+                              && summary
+                                  .objects(store, predicate)
+                                  .intersects(summary.objects(other, predicate)))) {
+                chosen.add(store);
+              }
+            });
+    return chosen.stream().mapToLong(store -> 1L << store).sum();
+  }
+
+  private static Operator without(Operator rows, Operator held, int spareSlot) {
+    Operator marked =
+        Operators.compile(new Plan.Exists(new Plan.External(held), spareSlot, spareSlot));
+    return (run, unit, sink) ->
+        rows.run(
+            run,
+            unit,
+            batch ->
+                marked.run(
+                    run,
+                    batch,
+                    marks -> {
+                      int no = run.terms().intern(Term.FALSE);
+                      return marks.where(row -> marks.value(spareSlot, row) == no).pushTo(sink);
+                    }));
+  }
+
+  private static Stream<Operand> places(Pattern pattern) {
+    return Stream.of(pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph())
+        .filter(Objects::nonNull);
+  }
+}
