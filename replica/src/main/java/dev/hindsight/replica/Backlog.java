@@ -43,6 +43,10 @@ final class Backlog {
     return newest > applied;
   }
 
+  boolean holdsBatches() {
+    return !batches.isEmpty();
+  }
+
   boolean isFull() {
     return bytes >= FULL_BYTES;
   }

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,39 +20,72 @@ import org.slf4j.LoggerFactory;
  * A shard's stored data, in the highest-numbered folder {@code data-N}. A copy from a peer is made
  * in {@code incoming} and takes the next number by one rename. Damaged data is left where it is,
  * under a lower number, until the replica has caught up without it. Methods may block.
+ *
+ * <p>A shard that was split off starts with all of its parent's files. The empty file {@code
+ * in-range} says that they have been rewritten since; losing it only costs another rewrite.
  */
 final class DataFolders implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolders.class);
   private static final String PREFIX = "data-";
+  private static final String INCOMING = "incoming";
+  private static final String IN_RANGE = "in-range";
+
+  /** An open folder. */
+  private static final class Data {
+    final long number;
+    final ShardStore store;
+    boolean narrowing;
+
+    /** Views below this version may show subjects of other shards. */
+    volatile long inRangeFrom;
+
+    Data(long number, ShardStore store, boolean inRange) {
+      this.number = number;
+      this.store = store;
+      inRangeFrom = inRange ? 0 : Long.MAX_VALUE;
+    }
+
+    boolean isInRange() {
+      return inRangeFrom != Long.MAX_VALUE;
+    }
+  }
 
   private final Path folder;
+  private final Shard shard;
   private final Consumer<HindsightException> onFailure;
-  private volatile ShardStore store;
-  private long number;
+  private volatile Data current;
   private boolean hasLeftovers = true;
 
-  DataFolders(Path folder, Consumer<HindsightException> onFailure) throws IOException {
+  DataFolders(Path folder, Shard shard, Consumer<HindsightException> onFailure) throws IOException {
     this.folder = Folders.create(folder);
+    this.shard = shard;
     this.onFailure = onFailure;
-    Folders.delete(folder.resolve("incoming"));
-    number = numbers().max(Long::compare).orElse(0L);
-    ShardStore opened;
+    Folders.delete(folder.resolve(INCOMING));
+    current = openUnlessDamaged(numbers().max(Long::compare).orElse(0L));
+  }
+
+  private Data openUnlessDamaged(long number) throws IOException {
     try {
-      opened = open(number);
+      return open(number);
     } catch (HindsightException failure) {
       if (failure.code() != ErrorCode.CORRUPT) {
         throw failure;
       }
-      LOG.warn("{} will be repaired from a peer: {}", folder, failure.getMessage());
-      opened = open(++number);
+      LOG.warn("shard {} will be repaired from its peers: {}", shard.id(), failure.getMessage());
+      return open(number + 1);
     }
-    store = opened;
   }
 
-  private ShardStore open(long which) throws IOException {
-    ShardStore opened = ShardStore.open(Folders.create(folder.resolve(PREFIX + which)));
-    opened.failure().thenAccept(onFailure);
-    return opened;
+  private Data open(long number) throws IOException {
+    Path path = Folders.create(pathOf(number));
+    ShardStore store = ShardStore.open(path);
+    store.failure().thenAccept(onFailure);
+    return new Data(
+        number, store, shard.parent() == Shard.NO_PARENT || Files.exists(path.resolve(IN_RANGE)));
+  }
+
+  private Path pathOf(long number) {
+    return folder.resolve(PREFIX + number);
   }
 
   private Stream<Long> numbers() throws IOException {
@@ -61,32 +95,55 @@ final class DataFolders implements AutoCloseable {
         .map(name -> Long.parseLong(name.substring(PREFIX.length())));
   }
 
+  /** It does not block. */
   ShardStore store() {
-    return store;
+    return current.store;
+  }
+
+  /** It does not block. */
+  ShardView view(long version) {
+    Data data = current;
+    boolean inRange = version >= data.inRangeFrom;
+    ShardView view = data.store.view(version);
+    return inRange ? view : new RangeView(view, shard);
+  }
+
+  Loans.Offer lend(Loans loans, long leastVersion) throws IOException {
+    Data data = current;
+    return loans.lend(data.store, leastVersion, data.isInRange());
   }
 
   /** See {@link ShardDisk#copy}. */
-  void copy(Peers peers, String node, int source, long leastVersion, Shard shard)
-      throws IOException {
+  void copy(Peers peers, String node, int source, long leastVersion) throws IOException {
     Loans.Offer offer =
         Loans.Offer.decode(peers.ask(node, source, new ReplicaRequest.Borrow(leastVersion)));
-    LOG.info("copying shard {} at version {} from {}", source, offer.version(), node);
-    Path incoming = folder.resolve("incoming");
+    LOG.info(
+        "shard {} copies shard {} at version {} from {}",
+        shard.id(),
+        source,
+        offer.version(),
+        node);
+    Path incoming = folder.resolve(INCOMING);
     try {
       Files.createDirectory(incoming);
       for (int i = 0; i < offer.files().size(); i++) {
-        int file = i;
-        peers.download(
-            node,
-            source,
-            offset -> new ReplicaRequest.ReadCheckpoint(offer.loan(), file, offset),
-            offer.files().get(file).length(),
-            incoming.resolve(offer.files().get(file).name()));
-      }
-      try (ShardStore copy = ShardStore.install(incoming, offer.manifest())) {
-        if (source != shard.id()) {
-          copy.keepSubjects(shard.fromKey(), shard.toKey());
+        int index = i;
+        Loans.Item file = offer.files().get(index);
+        Path target = incoming.resolve(file.name());
+        if (peers.isSelf(node)) {
+          Files.createLink(target, Path.of(file.path()));
+        } else {
+          peers.download(
+              node,
+              source,
+              offset -> new ReplicaRequest.ReadCheckpoint(offer.loan(), index, offset),
+              file.length(),
+              target);
         }
+      }
+      ShardStore.install(incoming, offer.manifest()).close();
+      if (source == shard.id() && shard.parent() != Shard.NO_PARENT && offer.inRange()) {
+        Files.createFile(incoming.resolve(IN_RANGE));
       }
       adopt(incoming);
     } finally {
@@ -95,14 +152,13 @@ final class DataFolders implements AutoCloseable {
   }
 
   private synchronized void adopt(Path incoming) throws IOException {
-    Files.move(incoming, folder.resolve(PREFIX + (number + 1)), StandardCopyOption.ATOMIC_MOVE);
+    Data replaced = current;
+    Files.move(incoming, pathOf(replaced.number + 1), StandardCopyOption.ATOMIC_MOVE);
     try {
       Folders.sync(folder);
-      ShardStore replaced = store;
-      store = open(number + 1);
-      number++;
+      current = open(replaced.number + 1);
       hasLeftovers = true;
-      replaced.close();
+      replaced.store.close();
     } catch (IOException | RuntimeException failure) {
       // The folder that a restart would use is no longer the open one.
       onFailure.accept(HindsightException.of(failure));
@@ -110,17 +166,37 @@ final class DataFolders implements AutoCloseable {
     }
   }
 
-  synchronized void deleteReplaced() throws IOException {
+  /**
+   * For a replica that has caught up: deletes replaced data, and starts any rewrite that is due.
+   */
+  synchronized void tidy() throws IOException {
+    Data data = current;
     if (hasLeftovers) {
-      for (long old : numbers().filter(other -> other < number).toList()) {
-        Folders.delete(folder.resolve(PREFIX + old));
+      for (long old : numbers().filter(other -> other < data.number).toList()) {
+        Folders.delete(pathOf(old));
       }
       hasLeftovers = false;
+    }
+    if (!data.isInRange() && !data.narrowing) {
+      data.narrowing = true;
+      Thread.ofPlatform().daemon().name("narrow-" + shard.id()).start(() -> narrow(data));
+    }
+  }
+
+  /** Commits go on meanwhile: they hold only this shard's subjects. Closing the store ends it. */
+  private void narrow(Data data) {
+    try {
+      data.store.keepSubjects(shard.fromKey(), shard.toKey());
+      data.inRangeFrom = data.store.appliedVersion();
+      Files.createFile(pathOf(data.number).resolve(IN_RANGE));
+    } catch (IOException | HindsightException failure) {
+      LOG.info(
+          "shard {} will be rewritten after its next start: {}", shard.id(), failure.getMessage());
     }
   }
 
   @Override
   public void close() {
-    store.close();
+    store().close();
   }
 }

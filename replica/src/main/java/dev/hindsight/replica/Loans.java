@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.ShardStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,30 +24,37 @@ final class Loans implements AutoCloseable {
   private static final int MAX_LOANS = 16;
   private static final long LEASE_MILLIS = 30_000;
 
-  /** What a borrower is told. */
-  record Offer(long loan, long version, byte[] manifest, List<Item> files) {
+  /** What a borrower is told. {@code inRange}: the files hold no subjects of other shards. */
+  record Offer(long loan, long version, boolean inRange, byte[] manifest, List<Item> files) {
     byte[] encode() {
       return new Encoder()
           .fixed(loan)
           .number(version)
+          .bool(inRange)
           .bytes(manifest)
-          .list(files, (out, file) -> out.string(file.name()).number(file.length()))
+          .list(files, (out, file) -> out.string(file.path()).number(file.length()))
           .toBytes();
     }
 
     static Offer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
       return new Offer(
-          in.fixed(), in.number(), in.bytes(), in.list(_ -> new Item(in.string(), in.number())));
+          in.fixed(),
+          in.number(),
+          in.bool(),
+          in.bytes(),
+          in.list(_ -> new Item(in.string(), in.number())));
     }
   }
 
-  /** One file of a checkpoint. */
-  record Item(String name, long length) {
-    Item {
+  /** One file of a checkpoint. Its whole path is of use only on the lender's own node. */
+  record Item(String path, long length) {
+    String name() {
+      String name = path.substring(path.lastIndexOf(File.separatorChar) + 1);
       if (!name.matches("\\w[\\w.-]*")) {
         throw Decoder.malformed("a checkpoint's file is called '" + name + "'");
       }
+      return name;
     }
   }
 
@@ -58,7 +66,7 @@ final class Loans implements AutoCloseable {
 
   private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
 
-  Offer lend(ShardStore store, long leastVersion) throws IOException {
+  Offer lend(ShardStore store, long leastVersion, boolean inRange) throws IOException {
     if (store.appliedVersion() < leastVersion || loans.size() >= MAX_LOANS) {
       throw new HindsightException(ErrorCode.NOT_READY, "that replica has no copy to give yet");
     }
@@ -67,9 +75,9 @@ final class Loans implements AutoCloseable {
     loans.put(id, Loan.fresh(checkpoint));
     List<Item> files = new ArrayList<>();
     for (Path file : checkpoint.files()) {
-      files.add(new Item(file.getFileName().toString(), Files.size(file)));
+      files.add(new Item(file.toAbsolutePath().toString(), Files.size(file)));
     }
-    return new Offer(id, checkpoint.version(), checkpoint.manifest(), files);
+    return new Offer(id, checkpoint.version(), inRange, checkpoint.manifest(), files);
   }
 
   byte[] read(ReplicaRequest.ReadCheckpoint request) throws IOException {

@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Change;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
@@ -32,7 +33,6 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
-  private final Shard shard;
   private final Peers peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
@@ -46,17 +46,17 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
   LocalShard(Path folder, Shard shard, Network network) throws IOException {
-    this.shard = shard;
+
     peers = new Peers(network);
     shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
-    data = new DataFolders(folder, failure::complete);
+    data = new DataFolders(folder, shard, failure::complete);
     try {
       log = new StagingLog(folder.resolve("log"), this::replay);
     } catch (IOException | RuntimeException cause) {
       data.close();
       throw cause;
     }
-    staged.forEach((id, batch) -> pin(id, batch));
+    staged.forEach(this::pin);
   }
 
   private void replay(LogEntry entry) {
@@ -90,6 +90,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   /** Completes with the cause once the folder must be opened anew. */
   CompletableFuture<HindsightException> failure() {
     return failure;
+  }
+
+  ShardView view(long version) {
+    return data.view(version);
   }
 
   ShardStore store() {
@@ -185,7 +189,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
-    return Blocking.run(threads, () -> data.copy(peers, node, source, leastVersion, shard));
+    return Blocking.run(threads, () -> data.copy(peers, node, source, leastVersion));
   }
 
   CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
@@ -201,7 +205,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   CompletableFuture<byte[]> lend(ReplicaRequest.Borrow request) {
-    return Blocking.call(threads, () -> loans.lend(store(), request.leastVersion()).encode());
+    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion()).encode());
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {
@@ -213,7 +217,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     try {
       store().scrub();
       if (caughtUp) {
-        data.deleteReplaced();
+        data.tidy();
       }
       // A peer that is copying will want the history that follows its checkpoint.
       if (!loans.expire()) {

@@ -25,6 +25,10 @@ final class Peers {
     this.network = network;
   }
 
+  boolean isSelf(String node) {
+    return node.equals(network.self());
+  }
+
   byte[] ask(String node, int shard, ReplicaRequest request) {
     if (stopped) {
       throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");

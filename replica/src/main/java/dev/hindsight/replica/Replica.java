@@ -37,6 +37,9 @@ final class Replica {
   private static final long READER_WAIT_MILLIS = 5_000;
   private static final int MAX_READERS = 16_384;
 
+  /** With no batch here, a commit goes unheard only if both its batch and its hint were lost. */
+  private static final int IDLE_TICKS_PER_POLL = 5;
+
   private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
   private final Surroundings world;
@@ -53,6 +56,7 @@ final class Replica {
   private long incarnation;
   private long servesFrom;
   private long reported = -1;
+  private long idleTicks;
   private boolean reporting;
   private boolean syncing;
   private volatile State state = State.JOINING;
@@ -251,8 +255,11 @@ final class Replica {
           failReaders(reader -> reader.deadlineMillis() <= now);
           if (state != State.JOINING) {
             publish();
+            boolean idle = reported == backlog.applied() && !backlog.holdsBatches();
             report();
-            catchUp.poll();
+            if (!idle || ++idleTicks % IDLE_TICKS_PER_POLL == 0) {
+              catchUp.poll();
+            }
           }
         });
   }

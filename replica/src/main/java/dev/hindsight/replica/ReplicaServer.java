@@ -66,7 +66,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private static ShardView view(HostedShard.Life life, long version) {
     try {
-      return life.disk().store().view(version);
+      return life.disk().view(version);
     } catch (HindsightException failure) {
       throw failure.code() == ErrorCode.VERSION_GONE
           ? failure
@@ -96,7 +96,11 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
         yield NO_REPLY;
       }
       case ReplicaRequest.ReadSegment read -> disk.read(read);
-      case ReplicaRequest.Borrow borrow -> disk.lend(borrow);
+      case ReplicaRequest.Borrow borrow ->
+          life.replica()
+              .awaitApplied(borrow.leastVersion())
+              .handle((_, _) -> borrow)
+              .thenCompose(disk::lend);
       case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
       default -> handle(life.replica(), request);
     };

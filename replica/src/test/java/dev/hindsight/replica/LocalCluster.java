@@ -110,6 +110,8 @@ final class LocalCluster implements AutoCloseable {
             server(node).open(shard.id(), catalog.version(), catalog.lastCommit(shard.id())))) {
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
+      long count = cursor.skipAll();
+      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
       int[][] row = new int[4][1];
       Slice slice = new Slice();
       IntFunction<Term> term =
@@ -119,8 +121,10 @@ final class LocalCluster implements AutoCloseable {
           };
       while (cursor.next(row[0], row[1], row[2], row[3], 0, 1) == 1) {
         assertTrue(shard.owns(term.apply(0).hash()));
+        count--;
         into.add(new Quad(term.apply(0), term.apply(1), term.apply(2), term.apply(3)));
       }
+      assertEquals(0, count);
       return true;
     } catch (HindsightException refusal) {
       assertEquals(ErrorCode.NOT_READY, refusal.code(), refusal.getMessage());

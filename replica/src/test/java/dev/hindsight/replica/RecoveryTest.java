@@ -201,5 +201,10 @@ class RecoveryTest {
     write(LEFT, 10_500);
 
     VOTERS.forEach(this::assertWhole);
+    await(() -> Files.exists(cluster.folderOf("a").resolve("shard-3/data-1/in-range")));
+    assertWhole("a");
+    cluster.stop("a");
+    cluster.start("a");
+    assertWhole("a");
   }
 }

@@ -1,0 +1,103 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Slice;
+import dev.hindsight.storage.ShardView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hides the subjects outside a shard's range. A shard that was just split off still has all of its
+ * parent's files, and is read through this until they have been rewritten.
+ */
+record RangeView(ShardView whole, Shard shard) implements ShardView {
+  private static final int SKIP_ROWS = 1024;
+
+  @Override
+  public int find(byte[] array, int offset, int length) {
+    return whole.find(array, offset, length);
+  }
+
+  @Override
+  public void read(int id, Slice into) {
+    whole.read(id, into);
+  }
+
+  @Override
+  public Cursor cursor() {
+    return new RangeCursor();
+  }
+
+  @Override
+  public void close() {
+    whole.close();
+  }
+
+  private final class RangeCursor implements Cursor {
+    private final Cursor all = whole.cursor();
+    private final Slice term = new Slice();
+    private int[] ownSubjects = {};
+    private int lastSubject = ANY;
+    private boolean lastOwned;
+
+    @Override
+    public void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs) {
+      all.seekTriples(subject, predicate, object, graphs);
+    }
+
+    @Override
+    public void seekQuads(int subject, int predicate, int object, int @Nullable [] graphs) {
+      all.seekQuads(subject, predicate, object, graphs);
+    }
+
+    @Override
+    public int next(
+        int @Nullable [] subjects,
+        int @Nullable [] predicates,
+        int @Nullable [] objects,
+        int @Nullable [] graphs,
+        int from,
+        int to) {
+      if (subjects == null && ownSubjects.length < to) {
+        ownSubjects = new int[to];
+      }
+      int[] keys = subjects == null ? ownSubjects : subjects;
+      int kept = from;
+      for (int end = to; end == to && kept < to; ) {
+        end = kept + all.next(keys, predicates, objects, graphs, kept, to);
+        for (int row = kept; row < end; row++) {
+          if (owns(keys[row])) {
+            move(keys, row, kept);
+            move(predicates, row, kept);
+            move(objects, row, kept);
+            move(graphs, row, kept++);
+          }
+        }
+      }
+      return kept - from;
+    }
+
+    private boolean owns(int subject) {
+      if (subject != lastSubject) {
+        whole.read(subject, term);
+        lastSubject = subject;
+        lastOwned = shard.owns(term.hash());
+      }
+      return lastOwned;
+    }
+
+    private static void move(int @Nullable [] column, int from, int to) {
+      if (column != null) {
+        column[to] = column[from];
+      }
+    }
+
+    @Override
+    public long skipAll() {
+      long count = 0;
+      for (int rows = SKIP_ROWS; rows == SKIP_ROWS; count += rows) {
+        rows = next(null, null, null, null, 0, SKIP_ROWS);
+      }
+      return count;
+    }
+  }
+}
