@@ -22,7 +22,9 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
 import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
+import org.apache.jena.sparql.modify.UpdateRequestSink;
 import org.apache.jena.sys.JenaSystem;
+import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,20 +42,44 @@ final class JenaParser extends SPARQLParser11 {
     super(new DepthLimitedTokens(text));
   }
 
+  private interface Production {
+    void read(JenaParser parser) throws ParseException;
+  }
+
   static Query parse(String text, String base) {
+    Query query = new RepeatableNames();
+    read(
+        text,
+        parser -> {
+          query.setSyntax(Syntax.syntaxSPARQL_11);
+          query.setStrict(true);
+          query.setBase(IRIx.create(base));
+          parser.setQuery(query);
+          parser.QueryUnit();
+          SyntaxVarScope.check(query);
+        });
+    return query;
+  }
+
+  static UpdateRequest parseUpdate(String text, String base) {
+    UpdateRequest request = new UpdateRequest();
+    read(
+        text,
+        parser -> {
+          request.setBase(IRIx.create(base));
+          parser.setUpdate(request, new UpdateRequestSink(request));
+          parser.UpdateUnit();
+        });
+    return request;
+  }
+
+  private static void read(String text, Production production) {
     JenaParser parser = new JenaParser(text);
     try {
-      Query query = new RepeatableNames();
-      query.setSyntax(Syntax.syntaxSPARQL_11);
-      query.setStrict(true);
-      query.setBase(IRIx.create(base));
-      parser.setQuery(query);
-      parser.QueryUnit();
-      SyntaxVarScope.check(query);
-      return query;
+      production.read(parser);
     } catch (ParseException failure) {
       Token at = parser.token.next == null ? parser.token : parser.token.next;
-      String found = at.kind == EOF ? "the query ends early" : "unexpected " + brief(at.image);
+      String found = at.kind == EOF ? "the text ends early" : "unexpected " + brief(at.image);
       throw syntaxError(at.beginLine, at.beginColumn, found);
     } catch (QueryParseException failure) {
       String cause =
@@ -86,6 +112,7 @@ final class JenaParser extends SPARQLParser11 {
   // Jena would keep every unknown datatype for the life of the process.
   @Override
   protected Node createLiteral(String text, @Nullable String tag, @Nullable String datatype) {
+    checkString(text, token.beginLine, token.beginColumn);
     return datatype == null
         ? super.createLiteral(text, tag, null)
         : Nodes.node(Term.typed(text, datatype));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Turns SPARQL into shapes. Any thread may call it. */
@@ -24,7 +25,7 @@ public final class Queries {
    * @throws HindsightException {@code QUERY_SYNTAX} with line and column, or {@code LIMIT_EXCEEDED}
    */
   public static ParsedQuery parse(String text, @Nullable String base) {
-    String query = text.startsWith("\uFEFF") ? text.substring(1) : text;
+    String query = withoutByteOrderMark(text);
     String baseIri = base == null ? DEFAULT_BASE : base;
     ParsedQuery recurring = STENCILS.parse(query, baseIri);
     return recurring != null ? recurring : parseInFull(query, baseIri);
@@ -37,6 +38,15 @@ public final class Queries {
     query.setQueryPattern(where);
     variables.forEach(query::addResultVar);
     return withinStack(() -> Translator.translate(query));
+  }
+
+  /** Parses an update, with the same errors and limits as {@link #parse}. */
+  public static UpdateRequest parseUpdate(String text) {
+    return withinStack(() -> JenaParser.parseUpdate(withoutByteOrderMark(text), DEFAULT_BASE));
+  }
+
+  private static String withoutByteOrderMark(String text) {
+    return text.startsWith("\uFEFF") ? text.substring(1) : text;
   }
 
   static ParsedQuery parseInFull(String text, String base) {

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,11 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import org.apache.jena.query.Syntax;
 import org.apache.jena.sparql.modify.request.UpdateData;
 import org.apache.jena.sparql.modify.request.UpdateDataInsert;
 import org.apache.jena.update.Update;
-import org.apache.jena.update.UpdateFactory;
 import org.junit.jupiter.api.Test;
 
 /** Whenever a fast path answers, the full parser must agree. Set -Dcases for a longer run. */
@@ -154,8 +153,7 @@ class FastPathFuzzTest {
       if (fast != null) {
         answered++;
         ParsedQuery full =
-            org.junit.jupiter.api.Assertions.assertDoesNotThrow(
-                () -> Queries.parseInFull(text, Queries.DEFAULT_BASE), text);
+            assertDoesNotThrow(() -> Queries.parseInFull(text, Queries.DEFAULT_BASE), text);
         assertEquals(parts(full), parts(fast), text);
       }
     }
@@ -172,10 +170,7 @@ class FastPathFuzzTest {
       if (fast.isPresent()) {
         answered++;
         List<Update> full =
-            org.junit.jupiter.api.Assertions.assertDoesNotThrow(
-                    () -> UpdateFactory.create(text, Queries.DEFAULT_BASE, Syntax.syntaxSPARQL_11),
-                    text)
-                .getOperations();
+            assertDoesNotThrow(() -> Queries.parseUpdate(text), text).getOperations();
         assertEquals(full.stream().map(FastPathFuzzTest::operation).toList(), fast.get(), text);
       }
     }

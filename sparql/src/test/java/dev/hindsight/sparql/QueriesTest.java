@@ -107,6 +107,7 @@ class QueriesTest {
             "ASK { ?s ?p 'a }",
             "ASK {} \\u12",
             "ASK { ~ }",
+            "ASK { ?s ?p '\\uD800' }",
             "#\\",
             "SELECT ?x {} GROUP BY ?y",
             "ASK { LET(?x := 1) }",
@@ -114,6 +115,15 @@ class QueriesTest {
       assertEquals(ErrorCode.QUERY_SYNTAX, refusal(text).code(), text);
       assertTrue(refusal(text).getMessage().startsWith("line 1, column "), text);
     }
+  }
+
+  @Test
+  void acceptsValidFormsThatJenaAloneRefuses() {
+    assertSameShape("ASK { FILTER(?x<-1) }", "ASK { FILTER(?x < 2) }");
+    assertSameShape("ASK { FILTER REGEX(?x, '''\\\\i''') }", "ASK { FILTER REGEX(?x, 'a') }");
+    assertEquals(
+        List.of(Term.iri("urn:x:g")),
+        parse("ASK FROM NAMED :g FROM NAMED :g {}").dataset().namedGraphs());
   }
 
   @Test

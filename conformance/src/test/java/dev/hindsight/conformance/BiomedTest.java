@@ -1,0 +1,133 @@
+package dev.hindsight.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.conformance.Endpoint.Reply;
+import dev.hindsight.rdf.Nodes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.sparql.util.NodeFactoryExtra;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** The known answers of a real drug graph in 14 stores, with and without history. */
+class BiomedTest {
+  private static final int WARM_UP_QUERIES = 20;
+
+  private static Path data;
+  private static TestCluster cluster;
+  private static Endpoint endpoint;
+
+  @BeforeAll
+  static void load() throws IOException {
+    data = SharedData.require("biomed");
+    List<String> stores = names("stores", ".nt.gz");
+    cluster =
+        TestCluster.up(
+            "--stores",
+            String.join(",", stores),
+            "--shards",
+            "2",
+            "--replicas",
+            "3",
+            "--gateways",
+            "1",
+            "--nodes",
+            "4");
+    endpoint = new Endpoint(cluster.gateway());
+    for (String store : stores) {
+      endpoint.load(
+          "format=nt&store=" + store,
+          Files.readAllBytes(data.resolve("stores/" + store + ".nt.gz")));
+    }
+    for (String shape : names("shapes", ".rq")) {
+      for (int row = 1; row <= WARM_UP_QUERIES; row++) {
+        endpoint.query(query(shape, 3 * row), "", Endpoint.TSV).succeeded();
+      }
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> everyAnswerIsExact() throws IOException {
+    List<String> answers = names("expected", ".tsv.gz");
+    assertEquals(90, answers.size());
+    return answers.stream()
+        .flatMap(
+            answer ->
+                Stream.of("planner=baseline&cache=off", "cache=off", "")
+                    .map(
+                        options ->
+                            DynamicTest.dynamicTest(
+                                answer + " " + options, () -> check(answer, options))));
+  }
+
+  private static void check(String answer, String options) throws IOException {
+    String[] parts = answer.split("\\.");
+    String query = query(parts[0], Integer.parseInt(parts[1]));
+    boolean ordered = QueryFactory.create(query).hasOrderBy();
+    Reply reply = endpoint.query(query, options, Endpoint.TSV).succeeded();
+    try (InputStream expected =
+        new GZIPInputStream(Files.newInputStream(data.resolve("expected/" + answer + ".tsv.gz")))) {
+      assertEquals(
+          rows(new String(expected.readAllBytes(), UTF_8), ordered),
+          rows(reply.text(), ordered),
+          answer + " " + options);
+    }
+  }
+
+  /** Each row with its terms written in full. */
+  private static List<String> rows(String table, boolean ordered) {
+    Stream<String> rows =
+        table
+            .lines()
+            .map(
+                line ->
+                    Stream.of(line.split("\t", -1))
+                        .map(
+                            cell ->
+                                cell.isEmpty() || cell.startsWith("?")
+                                    ? cell
+                                    : Nodes.term(NodeFactoryExtra.parseNode(cell)).toString())
+                        .collect(Collectors.joining("\t")));
+    return (ordered ? rows : rows.sorted()).toList();
+  }
+
+  private static String query(String shape, int row) throws IOException {
+    String text = Files.readString(data.resolve("shapes/" + shape + ".rq"));
+    List<String> constants = Files.readAllLines(data.resolve("shapes/" + shape + ".tsv"));
+    String[] names = constants.getFirst().split("\t");
+    String[] values = constants.get(row).split("\t");
+    for (int i = 0; i < names.length; i++) {
+      text = text.replace("$" + names[i].replaceFirst("^[$?]", ""), values[i]);
+    }
+    return text;
+  }
+
+  private static List<String> names(String folder, String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(data.resolve(folder))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(suffix))
+          .map(name -> name.substring(0, name.length() - suffix.length()))
+          .sorted()
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.hindsight.conformance.differential;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Random queries on random data, spread over stores and shards, under random plans, batch sizes and
+ * re-plans. Every answer must be the {@link Specification}'s. In plain worlds RDF4J is asked too,
+ * and Jena where RDF4J differs; a case in which both differ is a dispute.
+ *
+ * <p>{@code -Dworlds=N} sets the length of the run, and {@code -DfirstWorld=N} its first seed.
+ */
+class DifferentialTest {
+  private static final int QUERIES_PER_WORLD = 100;
+  private static final int PLANS_PER_QUERY = 2;
+  private static final int MAX_REPORTED = 8;
+
+  private final Map<String, LongAdder> tallies = new ConcurrentSkipListMap<>();
+  private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
+  private final List<String> disputes = Collections.synchronizedList(new ArrayList<>());
+
+  @TempDir Path folder;
+
+  @Test
+  void everyPlanGivesTheSpecifiedAnswer() throws InterruptedException {
+    int first = Integer.getInteger("firstWorld", 0);
+    int worlds = Integer.getInteger("worlds", 60);
+    try (var threads =
+        java.util.concurrent.Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
+      List<Callable<Object>> tasks =
+          IntStream.range(first, first + worlds)
+              .mapToObj(seed -> java.util.concurrent.Executors.callable(() -> world(seed)))
+              .toList();
+      threads.invokeAll(tasks).forEach(java.util.concurrent.Future::resultNow);
+    }
+    System.out.println(tallies + "\n" + shortest(disputes));
+    assertTrue(
+        failures.isEmpty(), () -> failures.size() + " wrong answers:\n" + shortest(failures));
+    // Both judges have faults, so a few disputes are to be expected. The manual lists their kinds.
+    assertTrue(
+        disputes.size() <= 1 + tally("agreed by RDF4J").sum() / 1000, () -> shortest(disputes));
+  }
+
+  private static String shortest(List<String> reports) {
+    return reports.stream()
+        .sorted(Comparator.comparingInt(report -> report.indexOf("\nexpected")))
+        .limit(MAX_REPORTED)
+        .collect(Collectors.joining("\n\n"));
+  }
+
+  private LongAdder tally(String name) {
+    return tallies.computeIfAbsent(name, _ -> new LongAdder());
+  }
+
+  private void world(int seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    World world = World.draw(random, seed % 3 != 0);
+    int[] shards = random.ints(1 + random.nextInt(World.GRAPHS), 1, 4).toArray();
+    try (TestFederation federation = new TestFederation(folder.resolve("world-" + seed), shards)) {
+      for (int graph = 0; graph < World.GRAPHS; graph++) {
+        Term name = World.graph(graph);
+        List<Quad> quads = world.quads().stream().filter(it -> it.graph().equals(name)).toList();
+        if (!quads.isEmpty()) {
+          federation.insert(graph % shards.length, quads);
+        }
+      }
+      for (int i = 0; i < QUERIES_PER_WORLD && failures.size() < 500; i++) {
+        RandomQuery.Drawn query = new RandomQuery(random, world).draw();
+        String where =
+            "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
+        check(federation, world, query, new SplittableRandom(random.nextLong()), where);
+      }
+    }
+  }
+
+  private void check(
+      TestFederation federation,
+      World world,
+      RandomQuery.Drawn query,
+      SplittableRandom plans,
+      String where) {
+    ParsedQuery parsed = Queries.parse(query.text(), null);
+    List<List<Term>> specified;
+    try {
+      specified = Specification.answer(world, parsed);
+    } catch (Specification.TooLarge tooLarge) {
+      tally("too large").increment();
+      return;
+    }
+    tally("cases").increment();
+    tally("with rows").add(specified.isEmpty() ? 0 : 1);
+    String expected = outcome(() -> specified, query);
+    for (int plan = 0; plan < PLANS_PER_QUERY; plan++) {
+      String actual = outcome(() -> federation.select(parsed, plans), query);
+      if (!actual.equals(expected)) {
+        failures.add(where + "\nexpected " + expected + "\nbut got  " + actual + "\n" + world);
+        return;
+      }
+    }
+    if (!world.isPlain()) {
+      return;
+    }
+    if (outcome(() -> Judges.rdf4j(world, query.withoutDataset(), parsed), query)
+        .equals(expected)) {
+      tally("agreed by RDF4J").increment();
+      return;
+    }
+    String jena = outcome(() -> Judges.jena(world, query.withoutDataset(), parsed), query);
+    tally(jena.equals(expected) ? "agreed by Jena alone" : "disputed").increment();
+    if (!jena.equals(expected)) {
+      disputes.add(where + "\nexpected " + expected + "\nJena has " + jena);
+    }
+  }
+
+  private static String outcome(Supplier<List<List<Term>>> engine, RandomQuery.Drawn query) {
+    try {
+      Stream<String> rows = engine.get().stream().map(List::toString);
+      return (query.ordered() ? rows : rows.sorted()).toList().toString().replace(TermKind.XSD, "");
+    } catch (RuntimeException | AssertionError failure) {
+      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+      return cause + " " + Stream.of(cause.getStackTrace()).limit(6).toList();
+    }
+  }
+}
