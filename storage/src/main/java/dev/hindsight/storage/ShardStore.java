@@ -173,8 +173,8 @@ public final class ShardStore implements AutoCloseable {
   /**
    * The state after all changes at or below a version, which the caller knows to be applied. The
    * version may be above {@link #appliedVersion}. One that is too old fails as {@code
-   * VERSION_GONE}: a version lasts for a minute after the next flush, or for 32 flushes if they
-   * come sooner.
+   * VERSION_GONE}: a version lasts for a minute after the next flush, or for 32 flushes at most (12
+   * if they are full).
    */
   public ShardView view(long version) {
     maintenance.checkInService();

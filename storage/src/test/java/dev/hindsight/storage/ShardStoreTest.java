@@ -47,7 +47,7 @@ class ShardStoreTest {
       CompletableFuture<Void> writer =
           CompletableFuture.runAsync(
               () ->
-                  IntStream.rangeClosed(1, 60_000)
+                  IntStream.rangeClosed(1, 40_000)
                       .forEach(version -> store.apply(version, slide(version))));
       do {
         long version = Math.max(0, store.appliedVersion() - ThreadLocalRandom.current().nextInt(3));

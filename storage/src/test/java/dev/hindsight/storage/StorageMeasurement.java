@@ -138,6 +138,7 @@ final class StorageMeasurement {
           (applied - start) / 1e9,
           (System.nanoTime() - applied) / 1e9,
           (double) store.diskBytes() / edges);
+      System.out.printf("heap %d MB%n", heapMegabytes());
       probe(store);
       for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
         churn(store);
@@ -167,12 +168,15 @@ final class StorageMeasurement {
     }
     store.awaitIdle();
     double seconds = (System.nanoTime() - start) / 1e9;
-    System.gc();
+
     System.out.printf(
         "%.0f changes/s; heap %d MB, disk %d kB%n",
-        changes / seconds,
-        (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20,
-        store.diskBytes() >> 10);
+        changes / seconds, heapMegabytes(), store.diskBytes() >> 10);
+  }
+
+  private static long heapMegabytes() {
+    System.gc();
+    return (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20;
   }
 
   private void probe(ShardStore store) {
