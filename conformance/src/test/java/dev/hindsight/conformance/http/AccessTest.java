@@ -1,0 +1,173 @@
+package dev.hindsight.conformance.http;
+
+import java.util.function.Function;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Base64;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AccessTest extends OnSmallCluster {
+  private static final String LAB = "https://lab.example";
+  private static final String SECRET = "<urn:x> <urn:hidden> \"secret\" .";
+
+  private Client anonymous;
+  private Client root;
+  private Client reader;
+  private Client writer;
+
+  @BeforeAll
+  void issueTokens() {
+    anonymous = cluster.gateway("root-token", List.of(LAB), List.of());
+    root = anonymous.token("root-token");
+    reader = issue(root, "{'name': 'reader', 'read': ['a']}");
+    writer = issue(root, "{'name': 'writer', 'write': ['a']}");
+  }
+
+  private static Client.Reply create(Client admin, String grant) {
+    return admin.send("POST", "/tokens", "application/json", grant.replace('\'', '"'));
+  }
+
+  private Client issue(Client admin, String grant) {
+    return anonymous.token(create(admin, grant).ok().json().get("token").asText());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          GET,    /sparql?query=ASK%7B%7D,           , 200
+          GET,    /sparql,                           , 200
+          POST,   /sparql,          update=CLEAR+ALL, 403
+          POST,   /update,          update=CLEAR+ALL, 403
+          GET,    /explain?query=ASK%7B%7D,          , 200
+          GET,    /data?store=a,                     , 200
+          GET,    /data?store=b,                     , 404
+          PUT,    /data?store=a&format=nt,           , 403
+          POST,   /data?store=a&format=nt,           , 403
+          DELETE, /data?store=a,                     , 403
+          POST,   /load?format=nt,                   , 403
+          GET,    /shapes,                           , 403
+          GET,    /shapes/1,                         , 403
+          POST,   /shapes/1/pin?plan=baseline,       , 403
+          POST,   /shapes/1/forget,                  , 403
+          POST,   /shapes/regret,                    , 403
+          GET,    /queries,                          , 200
+          DELETE, /queries/1,                        , 404
+          GET,    /tokens,                           , 403
+          POST,   /tokens,                           , 403
+          DELETE, /tokens/writer,                    , 403
+          GET,    /stores,                           , 200
+          GET,    /metrics,                          , 403
+          """)
+  void everyRouteNeedsTheRightToken(String method, String target, String form, int forReader) {
+    Function<Client, Client.Reply> call =
+        caller -> caller.send(method, target, "application/x-www-form-urlencoded", form == null ? "" : form);
+    assertEquals("401 UNAUTHENTICATED", call.apply(anonymous).problem());
+    assertEquals("401 UNAUTHENTICATED", call.apply(anonymous.token("wrong")).problem());
+    assertEquals(forReader, call.apply(reader).status());
+  }
+
+  @Test
+  void probesNeedNoTokenAndPasswordsAreTokens() {
+    anonymous.get("/health").ok();
+    anonymous.get("/ready").ok();
+    assertTrue(anonymous.get("/stores").header("WWW-Authenticate").startsWith("Basic"));
+    String pair = Base64.getEncoder().encodeToString("anyone:root-token".getBytes(UTF_8));
+    anonymous.with("Authorization", "Basic " + pair).get("/metrics").ok();
+  }
+
+  @Test
+  void nothingOfAHiddenStoreShows() {
+    load("a", numbered(1));
+    load("b", SECRET);
+    root.send("POST", "/load?store=b&graph=urn:secret", "text/turtle", SECRET).ok();
+    for (String text :
+        List.of(
+            "SELECT * { ?s <urn:hidden> ?o }",
+            "SELECT * { ?s ?p ?o }",
+            "SELECT * { GRAPH ?g {} }",
+            "SELECT * { ?s <urn:hidden>* ?o }",
+            "DESCRIBE <urn:x>")) {
+      for (String route : List.of("/sparql?", "/explain?", "/explain?analyze=true&")) {
+        String target = route + "query=" + Client.encode(text);
+        root.get(target).ok();
+        String seen = reader.get(target).ok().body();
+        assertFalse(seen.matches("(?s).*(secret|\"b\"|store:b).*"), seen);
+      }
+    }
+    assertEquals(List.of(), reader.rows("SELECT * FROM <urn:store:b> { ?s ?p ?o }"));
+    for (String target : List.of("/stores", "/sparql", "/data?all")) {
+      assertFalse(reader.get(target).ok().body().matches("(?s).*(secret|store:b).*"), target);
+    }
+  }
+
+  @Test
+  void aWriterChangesOnlyItsOwnStores() {
+    load("b", SECRET);
+    for (String update :
+        List.of(
+            "INSERT DATA { <urn:x> <urn:p> 1 GRAPH <urn:store:b> { <urn:x> <urn:p> 1 } }",
+            "INSERT DATA { GRAPH <urn:store:none> { <urn:x> <urn:p> 1 } }",
+            "DELETE DATA { GRAPH <urn:store:b> { " + SECRET + " } }",
+            "DROP GRAPH <urn:store:b>")) {
+      assertEquals("403 FORBIDDEN", writer.update(update).problem(), update);
+    }
+    String quads = numbered(5000) + "<urn:x> <urn:p> <urn:y> <urn:store:b> .";
+    assertEquals("403 FORBIDDEN", writer.send("POST", "/load", "application/n-quads", quads).problem());
+    writer.update("INSERT { ?s <urn:copy> ?o } WHERE { ?s <urn:hidden> ?o } ; DELETE WHERE { ?s <urn:hidden> ?o }").ok();
+    assertEquals(List.of(), writer.quads());
+    writer.update("CLEAR ALL ; INSERT DATA { GRAPH <urn:own> { <urn:x> <urn:p> 1 } }").ok();
+    assertEquals(List.of("x,hidden,secret,store:b", "x,p,1,own"), root.quads());
+  }
+
+  @Test
+  void aRevocationHoldsAtOnceOnEveryGateway() {
+    Client brief = issue(root, "{'name': 'brief', 'write': ['*']}");
+    brief.query("ASK {}").ok();
+    client.send("DELETE", "/tokens/brief").ok();
+    assertEquals("401 UNAUTHENTICATED", brief.update("INSERT DATA { <urn:x> <urn:p> 1 }").problem());
+    assertEquals("401 UNAUTHENTICATED", brief.query("ASK {}").problem());
+  }
+
+  @Test
+  void aStoresAdministratorGrantsNoMoreThanItHas() {
+    Client owner = issue(root, "{'name': 'owner', 'admin': ['b'], 'write': ['a']}");
+    issue(owner, "{'name': 'guest', 'read': ['b']}");
+    assertEquals(403, create(owner, "{'name': 'spy', 'read': ['a']}").status());
+    assertEquals(403, create(owner, "{'name': 'spy', 'read': ['*']}").status());
+    assertEquals(404, owner.send("DELETE", "/tokens/reader").status());
+    assertEquals(List.of("guest"), owner.get("/tokens").json().findValuesAsText("name"));
+    assertEquals(400, create(owner, "{'read': ['b']}").status());
+  }
+
+  @Test
+  void foreignPagesCanNeitherReadNorWrite() throws IOException {
+    Client foreign = client.with("Origin", "https://other.example");
+    assertEquals("403 FORBIDDEN", foreign.update("INSERT DATA { <urn:x> <urn:p> 1 }").problem());
+    assertEquals(403, foreign.send("OPTIONS", "/sparql").status());
+    assertEquals(403, client.with("Sec-Fetch-Site", "cross-site").query("ASK {}").status());
+    assertEquals(List.of(), client.with("Origin", client.url()).quads());
+    try (Socket socket = new Socket("127.0.0.1", URI.create(client.url()).getPort())) {
+      socket.getOutputStream().write("GET /stores HTTP/1.0\r\nHost: localhost.other.example\r\n\r\n".getBytes(UTF_8));
+      assertTrue(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("FORBIDDEN"));
+    }
+  }
+
+  @Test
+  void allowedPagesPassPreflightAndCanReadErrors() {
+    Client.Reply preflight = anonymous.with("Origin", LAB).send("OPTIONS", "/sparql").ok();
+    assertTrue(preflight.header("Access-Control-Allow-Headers").contains("Authorization"));
+    Client.Reply error = root.with("Origin", LAB).query("SELECT");
+    assertEquals("400 QUERY_SYNTAX", error.problem());
+    assertEquals(LAB, error.header("Access-Control-Allow-Origin"));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.hindsight.conformance.http;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+
+/** Gives a class of tests one cluster, emptied before each test. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(180)
+abstract class OnSmallCluster {
+  SmallCluster cluster;
+  Client client;
+
+  @BeforeAll
+  @Timeout(180)
+  void start(@TempDir Path folder) {
+    cluster = new SmallCluster(folder);
+    client = cluster.gateway();
+  }
+
+  @BeforeEach
+  void empty() {
+    client.update("CLEAR ALL").ok();
+  }
+
+  @AfterAll
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  static String numbered(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "<urn:s" + i + "> <urn:p> \"" + i + "\" .\n")
+        .collect(Collectors.joining());
+  }
+
+  void load(String store, String triples) {
+    client.send("POST", "/load?store=" + store, "application/n-triples", triples).ok();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.hindsight.conformance.http;
+
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.engine.fragment.FragmentService;
+import dev.hindsight.gateway.Gateway;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.query.KeyFilterService;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.LedgerServer;
+import java.util.List;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import java.nio.file.Path;
+import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.replica.ReplicaServer;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+/** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
+final class SmallCluster implements AutoCloseable {
+  private static final List<String> HUB = List.of("hub");
+
+  final LocalNetworks networks = new LocalNetworks();
+
+  private final ArrayDeque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Path folder;
+
+  SmallCluster(Path folder) {
+    this.folder = folder;
+    Layout layout = Layout.EMPTY;
+    for (String store : List.of("a", "b")) {
+      layout = layout.with(new LayoutChange.AddStore(store, Collections.nCopies(2, List.of(store))));
+    }
+    Network hub = networks.start("hub");
+    keep(LedgerServer.start(folder.resolve("ledger"), HUB, hub, layout)).ready().join();
+    keep(PlannerServer.start(folder.resolve("planner"), HUB, hub));
+    for (String store : List.of("a", "b")) {
+      NettyNetwork network = networks.start(store);
+      ReplicaServer replica =
+          keep(ReplicaServer.start(folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
+      FragmentService.start(network, replica);
+      KeyFilterService.start(network, replica);
+    }
+  }
+
+  /** Starts a gateway, and returns once it is ready. */
+  Client gateway(String rootToken, List<String> origins, List<String> addresses) {
+    String name = "gateway-" + parts.size();
+    NettyNetwork network = networks.start(name, 2);
+    String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
+    GatewaySettings settings =
+        new GatewaySettings("127.0.0.1", 0, folder.resolve(name), hash, null, origins, addresses);
+    Gateway gateway =
+        keep(Gateway.start(settings, network, keep(LedgerClient.connect(network, HUB)), HUB, List.of(name)));
+    await(() -> gateway.ready().join());
+    return new Client("http://127.0.0.1:" + gateway.port(), List.of());
+  }
+
+  Client gateway() {
+    return gateway(null, List.of(), List.of());
+  }
+
+  /** Polls until the test's own timeout. */
+  static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertFalse(Thread.currentThread().isInterrupted());
+      Fiber.sleepNanos(20_000_000);
+    }
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable part : parts) {
+      part.close();
+    }
+    networks.close();
+  }
+}
