@@ -22,12 +22,15 @@ import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.KeyFilters;
 import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.ResultCache;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -65,15 +68,17 @@ public final class Gateway implements AutoCloseable {
     SslContext tls = tlsOf(settings.tls());
     Fetcher fetcher = new Fetcher(new AllowedAddresses(settings.allowedAddresses()));
     QueryEngine engine = new QueryEngine(network, new RemoteEndpoints(fetcher, workers));
-    keepCurrent(engine.keyFilters(), ledger);
+
     Admission admission = new Admission(network.loops());
     readiness = new Readiness(network, ledger);
     writer = new Writer(network, ledger, settings.scratch());
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
+    ResultCache results = new ResultCache(learner);
+    keepCurrent(engine.keyFilters(), results, ledger);
     Backend backend =
         new Backend(
             ledger,
-            learner,
+            results,
             writer,
             new Tokens(ledger, settings.rootTokenHash()),
             admission,
@@ -82,7 +87,16 @@ public final class Gateway implements AutoCloseable {
             workers,
             parsers);
     Origins origins = new Origins(settings.allowedOrigins(), settings.rootTokenHash() == null);
-    Metrics metrics = new Metrics(admission, readiness, learner::metrics);
+    Metrics metrics =
+        new Metrics(
+            admission,
+            readiness,
+            () -> {
+              Map<String, Number> all = new TreeMap<>(learner.metrics());
+              all.put("hindsight_result_cache_hits_total", results.hits());
+              all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
+              return all;
+            });
     try {
       server =
           new HttpServer(
@@ -114,17 +128,19 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(settings, network, ledger, planners, gateways);
   }
 
-  private static void keepCurrent(KeyFilters filters, LedgerClient ledger) {
+  private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
     ledger.listen(
         new CommitListener() {
           @Override
           public void changed(dev.hindsight.catalog.Change change, Catalog after) {
             filters.changed(change, after);
+            results.changed(change, after);
           }
 
           @Override
           public void jumped(Catalog after) {
             filters.jumped(after);
+            results.jumped(after);
           }
         });
   }

@@ -1,17 +1,18 @@
 package dev.hindsight.conformance.http;
 
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,7 +71,9 @@ class AccessTest extends OnSmallCluster {
           """)
   void everyRouteNeedsTheRightToken(String method, String target, String form, int forReader) {
     Function<Client, Client.Reply> call =
-        caller -> caller.send(method, target, "application/x-www-form-urlencoded", form == null ? "" : form);
+        caller ->
+            caller.send(
+                method, target, "application/x-www-form-urlencoded", form == null ? "" : form);
     assertEquals("401 UNAUTHENTICATED", call.apply(anonymous).problem());
     assertEquals("401 UNAUTHENTICATED", call.apply(anonymous.token("wrong")).problem());
     assertEquals(forReader, call.apply(reader).status());
@@ -122,8 +125,12 @@ class AccessTest extends OnSmallCluster {
       assertEquals("403 FORBIDDEN", writer.update(update).problem(), update);
     }
     String quads = numbered(5000) + "<urn:x> <urn:p> <urn:y> <urn:store:b> .";
-    assertEquals("403 FORBIDDEN", writer.send("POST", "/load", "application/n-quads", quads).problem());
-    writer.update("INSERT { ?s <urn:copy> ?o } WHERE { ?s <urn:hidden> ?o } ; DELETE WHERE { ?s <urn:hidden> ?o }").ok();
+    assertEquals(
+        "403 FORBIDDEN", writer.send("POST", "/load", "application/n-quads", quads).problem());
+    writer
+        .update(
+            "INSERT { ?s <urn:copy> ?o } WHERE { ?s <urn:hidden> ?o } ; DELETE WHERE { ?s <urn:hidden> ?o }")
+        .ok();
     assertEquals(List.of(), writer.quads());
     writer.update("CLEAR ALL ; INSERT DATA { GRAPH <urn:own> { <urn:x> <urn:p> 1 } }").ok();
     assertEquals(List.of("x,hidden,secret,store:b", "x,p,1,own"), root.quads());
@@ -134,7 +141,8 @@ class AccessTest extends OnSmallCluster {
     Client brief = issue(root, "{'name': 'brief', 'write': ['*']}");
     brief.query("ASK {}").ok();
     client.send("DELETE", "/tokens/brief").ok();
-    assertEquals("401 UNAUTHENTICATED", brief.update("INSERT DATA { <urn:x> <urn:p> 1 }").problem());
+    assertEquals(
+        "401 UNAUTHENTICATED", brief.update("INSERT DATA { <urn:x> <urn:p> 1 }").problem());
     assertEquals("401 UNAUTHENTICATED", brief.query("ASK {}").problem());
   }
 
@@ -157,7 +165,9 @@ class AccessTest extends OnSmallCluster {
     assertEquals(403, client.with("Sec-Fetch-Site", "cross-site").query("ASK {}").status());
     assertEquals(List.of(), client.with("Origin", client.url()).quads());
     try (Socket socket = new Socket("127.0.0.1", URI.create(client.url()).getPort())) {
-      socket.getOutputStream().write("GET /stores HTTP/1.0\r\nHost: localhost.other.example\r\n\r\n".getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write("GET /stores HTTP/1.0\r\nHost: localhost.other.example\r\n\r\n".getBytes(UTF_8));
       assertTrue(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("FORBIDDEN"));
     }
   }

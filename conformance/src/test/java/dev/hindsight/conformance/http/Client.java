@@ -1,22 +1,24 @@
 package dev.hindsight.conformance.http;
 
-import java.io.IOException;
-import dev.hindsight.gateway.http.Json;
-import java.util.List;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.gateway.http.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Calls one gateway, always with the same alternating header names and values. */
 record Client(String url, List<String> headers) {
-  static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   record Reply(int status, String body, HttpResponse<String> response) {
     String header(String name) {
@@ -56,7 +58,8 @@ record Client(String url, List<String> headers) {
 
   HttpRequest request(String method, String target, byte[] body) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + target)).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        HttpRequest.newBuilder(URI.create(url + target))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     return (headers.isEmpty() ? request : request.headers(headers.toArray(String[]::new))).build();
   }
 
@@ -93,6 +96,8 @@ record Client(String url, List<String> headers) {
 
   /** Every quad that the client can see. */
   List<String> quads() {
-    return rows("SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }").stream().map(row -> row.replace("urn:", "")).toList();
+    return rows("SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }").stream()
+        .map(row -> row.replace("urn:", ""))
+        .toList();
   }
 }

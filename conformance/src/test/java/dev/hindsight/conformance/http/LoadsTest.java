@@ -1,17 +1,18 @@
 package dev.hindsight.conformance.http;
 
-import java.io.IOException;
-import java.util.List;
-import dev.hindsight.core.TermKind;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.TermKind;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
 
 class LoadsTest extends OnSmallCluster {
   private static final String COUNT = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
@@ -19,7 +20,8 @@ class LoadsTest extends OnSmallCluster {
   private static final String TURTLE = "text/turtle";
 
   private static String part(String name, String content) {
-    return "--cut\r\nContent-Disposition: form-data; name=\"file\"; filename=\"%s\"\r\n\r\n%s\r\n".formatted(name, content);
+    return "--cut\r\nContent-Disposition: form-data; name=\"file\"; filename=\"%s\"\r\n\r\n%s\r\n"
+        .formatted(name, content);
   }
 
   @Test
@@ -28,16 +30,26 @@ class LoadsTest extends OnSmallCluster {
     try (OutputStream gzip = new GZIPOutputStream(packed)) {
       gzip.write(numbered(100_000).getBytes(UTF_8));
     }
-    Client.Reply reply = client.send("POST", "/load?store=b&name=DRUGS.NT.GZ", packed.toByteArray()).ok();
+    Client.Reply reply =
+        client.send("POST", "/load?store=b&name=DRUGS.NT.GZ", packed.toByteArray()).ok();
     assertEquals(100_000, reply.json().get("triples").asInt());
-    client.send("POST", "/load?store=b&delete=true", "application/n-triples", numbered(60_000)).ok();
+    client
+        .send("POST", "/load?store=b&delete=true", "application/n-triples", numbered(60_000))
+        .ok();
     assertEquals(List.of("40000"), client.rows(COUNT));
   }
 
   @Test
   void severalFilesAreOneWriteWithSeparateBlankNodes() {
-    String good = part("one.nt", "_:x <urn:p> \"1\" .\n" + numbered(5000)) + part("two.ttl", "_:x <urn:q> 2 .");
-    Client.Reply bad = client.send("POST", "/load", PARTS, good + part("thrée.nt", "\n\n<urn:folic acid> <urn:p> <urn:o> .") + "--cut--\r\n");
+    String good =
+        part("one.nt", "_:x <urn:p> \"1\" .\n" + numbered(5000))
+            + part("two.ttl", "_:x <urn:q> 2 .");
+    Client.Reply bad =
+        client.send(
+            "POST",
+            "/load",
+            PARTS,
+            good + part("thrée.nt", "\n\n<urn:folic acid> <urn:p> <urn:o> .") + "--cut--\r\n");
     assertTrue(bad.json().get("detail").asText().startsWith("thrée.nt, line 3"), bad.body());
     assertEquals(400, client.send("POST", "/load", PARTS, good).status());
     assertEquals(List.of("0"), client.rows(COUNT));
@@ -60,8 +72,16 @@ class LoadsTest extends OnSmallCluster {
   @Test
   void skippingListsItsRejectsAndUnknownNamesAskForAFormat() {
     byte[] file = ("<urn:folic acid> <urn:p> <urn:o> .\n" + numbered(1)).getBytes(UTF_8);
-    assertEquals("415 UNSUPPORTED_MEDIA_TYPE", client.send("POST", "/load?name=drugs.dat", file).problem());
-    assertEquals(1, client.send("POST", "/load?format=nt&skip-bad=true", file).ok().json().get("rejects").size());
+    assertEquals(
+        "415 UNSUPPORTED_MEDIA_TYPE", client.send("POST", "/load?name=drugs.dat", file).problem());
+    assertEquals(
+        1,
+        client
+            .send("POST", "/load?format=nt&skip-bad=true", file)
+            .ok()
+            .json()
+            .get("rejects")
+            .size());
     assertEquals(List.of("s0,p,0,store:a"), client.quads());
   }
 
@@ -69,7 +89,15 @@ class LoadsTest extends OnSmallCluster {
   void illTypedAndLargeLiteralsRoundTrip() {
     String large = "x".repeat(10 << 20);
     String integer = "^^<" + TermKind.XSD + "integer> .\n";
-    load("a", "<urn:x> <urn:p> \"2.5\"" + integer + "<urn:y> <urn:p> \"3\"" + integer + "<urn:z> <urn:q> \"" + large + "\" .");
+    load(
+        "a",
+        "<urn:x> <urn:p> \"2.5\""
+            + integer
+            + "<urn:y> <urn:p> \"3\""
+            + integer
+            + "<urn:z> <urn:q> \""
+            + large
+            + "\" .");
     assertEquals(List.of("2.5", "3"), client.rows("SELECT ?n { ?s <urn:p> ?n }"));
     assertEquals(List.of("3"), client.rows("SELECT ?n { ?s <urn:p> ?n FILTER(?n > 1) }"));
     assertTrue(List.of(large).equals(client.rows("SELECT ?n { ?s <urn:q> ?n }")));
@@ -80,7 +108,9 @@ class LoadsTest extends OnSmallCluster {
     String quad = "<urn:x> <urn:p> <urn:y> <urn:of-b> .\n";
     client.send("POST", "/load?store=b", "application/n-quads", quad).ok();
     assertEquals(quad, client.get("/data?all").ok().body());
-    assertEquals("409 CONFLICT", client.send("POST", "/load?store=a&graph=urn:of-b", TURTLE, numbered(1)).problem());
+    assertEquals(
+        "409 CONFLICT",
+        client.send("POST", "/load?store=a&graph=urn:of-b", TURTLE, numbered(1)).problem());
   }
 
   @Test
@@ -110,7 +140,8 @@ class LoadsTest extends OnSmallCluster {
     assertEquals("403 ADDRESS_NOT_ALLOWED", client.update(load).problem());
     Client allowing = cluster.gateway(null, List.of(), List.of(client.url()));
     assertEquals(List.of("1"), allowing.rows(service));
-    assertEquals("502 SERVICE_FAILED", allowing.query(service.replace("/sparql", "/nothing")).problem());
+    assertEquals(
+        "502 SERVICE_FAILED", allowing.query(service.replace("/sparql", "/nothing")).problem());
     allowing.update(load).ok();
     assertEquals(4, client.quads().size());
   }

@@ -1,21 +1,22 @@
 package dev.hindsight.conformance.http;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class QueriesTest extends OnSmallCluster {
   private static final String FORM = "application/x-www-form-urlencoded; charset=UTF-8";
@@ -34,7 +35,8 @@ class QueriesTest extends OnSmallCluster {
     String text =
         IntStream.range(0, 2000)
             .mapToObj(i -> "<urn:s" + i + ">")
-            .collect(Collectors.joining(" ", "SELECT (COUNT(*) AS ?n) { VALUES ?s {", "} ?s ?p ?o }"));
+            .collect(
+                Collectors.joining(" ", "SELECT (COUNT(*) AS ?n) { VALUES ?s {", "} ?s ?p ?o }"));
     String target = "/sparql?format=csv&default-graph-uri=urn:store:a";
     for (Client.Reply reply :
         List.of(
@@ -50,20 +52,38 @@ class QueriesTest extends OnSmallCluster {
 
   @Test
   void updatesAreTakenAtTheQueryAddressToo() {
-    client.send("POST", "/sparql", FORM, "update=" + Client.encode("INSERT DATA { <urn:x> <urn:p> 'é' }")).ok();
-    client.send("POST", "/sparql", "application/sparql-update; charset=UTF-8", "INSERT DATA { <urn:y> <urn:p> 1 }").ok();
+    client
+        .send(
+            "POST",
+            "/sparql",
+            FORM,
+            "update=" + Client.encode("INSERT DATA { <urn:x> <urn:p> 'é' }"))
+        .ok();
+    client
+        .send(
+            "POST",
+            "/sparql",
+            "application/sparql-update; charset=UTF-8",
+            "INSERT DATA { <urn:y> <urn:p> 1 }")
+        .ok();
     assertEquals(List.of("x,p,é,store:a", "y,p,1,store:a"), client.quads());
     assertEquals(1, client.rows("SELECT * { ?s ?p ?o } LIMIT 1").size());
   }
 
   @Test
   void graphFormsAnswerWithTriples() {
-    client.update("INSERT DATA { <urn:x> <urn:p> [ <urn:q> [ <urn:r> <urn:y> ] ] . <urn:y> <urn:p> 1 }").ok();
+    client
+        .update(
+            "INSERT DATA { <urn:x> <urn:p> [ <urn:q> [ <urn:r> <urn:y> ] ] . <urn:y> <urn:p> 1 }")
+        .ok();
     assertEquals(3, client.query("DESCRIBE <urn:x>").ok().body().lines().count());
     assertEquals(1, client.query("DESCRIBE ?s { ?s <urn:p> 1 }").ok().body().lines().count());
-    assertEquals("<urn:a> <urn:b> <urn:p> .\n", client.query("CONSTRUCT { <urn:a> <urn:b> ?p } { ?s ?p ?o FILTER(isIRI(?s)) }").body());
+    assertEquals(
+        "<urn:a> <urn:b> <urn:p> .\n",
+        client.query("CONSTRUCT { <urn:a> <urn:b> ?p } { ?s ?p ?o FILTER(isIRI(?s)) }").body());
     assertTrue(client.query("ASK { ?s <urn:q> ?o }").json().get("boolean").asBoolean());
-    assertTrue(client.get("/sparql").ok().body().contains("#endpoint> <" + client.url() + "/sparql>"));
+    assertTrue(
+        client.get("/sparql").ok().body().contains("#endpoint> <" + client.url() + "/sparql>"));
   }
 
   @Test
@@ -80,20 +100,29 @@ class QueriesTest extends OnSmallCluster {
   @Test
   void aLongJoinThatEmitsNothingMeetsItsDeadline() {
     load("a", numbered(2000));
-    assertEquals("504 DEADLINE", client.get("/sparql?timeout=0.3&query=" + Client.encode(ENDLESS)).problem());
+    assertEquals(
+        "504 DEADLINE",
+        client.get("/sparql?timeout=0.3&query=" + Client.encode(ENDLESS)).problem());
     SmallCluster.await(() -> !isRunning());
   }
 
   @Test
   void queriesStopWhenCancelledOrLeft() throws IOException {
     load("a", numbered(2000));
-    var running = CompletableFuture.supplyAsync(() -> client.query(ENDLESS), Thread::startVirtualThread);
+    var running =
+        CompletableFuture.supplyAsync(() -> client.query(ENDLESS), Thread::startVirtualThread);
     SmallCluster.await(this::isRunning);
-    client.send("DELETE", "/queries/" + client.get("/queries").json().at("/queries/0/id").asText()).ok();
+    client
+        .send("DELETE", "/queries/" + client.get("/queries").json().at("/queries/0/id").asText())
+        .ok();
     assertEquals("499 CANCELLED", running.join().problem());
     SmallCluster.await(() -> !isRunning());
     try (Socket socket = new Socket("127.0.0.1", URI.create(client.url()).getPort())) {
-      socket.getOutputStream().write(("GET /sparql?query=" + Client.encode(ENDLESS) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(
+              ("GET /sparql?query=" + Client.encode(ENDLESS) + " HTTP/1.1\r\n\r\n")
+                  .getBytes(UTF_8));
       SmallCluster.await(this::isRunning);
     }
     SmallCluster.await(() -> !isRunning());
@@ -107,14 +136,20 @@ class QueriesTest extends OnSmallCluster {
         () -> {
           for (String clause : List.of("", "OPTIONAL", "MINUS")) {
             Client.Reply reply =
-                client.send("POST", "/sparql?cache=off", "application/sparql-query", "SELECT * { ?s <urn:in-a> ?n " + clause + " { ?s <urn:in-b> ?m } }");
+                client.send(
+                    "POST",
+                    "/sparql?cache=off",
+                    "application/sparql-query",
+                    "SELECT * { ?s <urn:in-a> ?n " + clause + " { ?s <urn:in-b> ?m } }");
             assertEquals("503 STORE_UNREACHABLE", reply.problem());
             assertTrue(reply.body().matches(".*store '?b\\b.*"), reply.body());
           }
           assertEquals(List.of("1"), client.rows("SELECT ?n { ?s <urn:in-a> ?n }"));
-          assertEquals("503 WRITE_NOT_APPLIED", client.update("CLEAR GRAPH <urn:store:b>").problem());
+          assertEquals(
+              "503 WRITE_NOT_APPLIED", client.update("CLEAR GRAPH <urn:store:b>").problem());
           assertTrue(client.get("/ready").body().contains("store b is unreachable"));
-          assertTrue(client.get("/metrics").body().contains("hindsight_store_readable{store=\"b\"} 0"));
+          assertTrue(
+              client.get("/metrics").body().contains("hindsight_store_readable{store=\"b\"} 0"));
           client.get("/health").ok();
         });
   }
@@ -124,9 +159,15 @@ class QueriesTest extends OnSmallCluster {
     load("b", numbered(400_000).replace("urn:s", "urn:" + "s".repeat(100)));
     String all = "SELECT * { ?s <urn:p> ?o }";
     assertEquals(400_000, client.rows(all).size());
-    var request = client.request("GET", "/sparql?format=csv&cache=off&query=" + Client.encode(all), new byte[0]);
-    try (InputStream answer = Client.HTTP.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
-      whileStoreIsCutOff(() -> assertThrows(IOException.class, () -> answer.transferTo(OutputStream.nullOutputStream())));
+    var request =
+        client.request(
+            "GET", "/sparql?format=csv&cache=off&query=" + Client.encode(all), new byte[0]);
+    try (InputStream answer =
+        Client.HTTP.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
+      whileStoreIsCutOff(
+          () ->
+              assertThrows(
+                  IOException.class, () -> answer.transferTo(OutputStream.nullOutputStream())));
     }
   }
 

@@ -1,25 +1,27 @@
 package dev.hindsight.conformance.http;
 
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import dev.hindsight.wire.Fiber;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
-import dev.hindsight.query.KeyFilterService;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.LedgerServer;
-import java.util.List;
+import dev.hindsight.query.KeyFilterService;
+import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
-import dev.hindsight.learning.log.PlannerServer;
-import dev.hindsight.replica.ReplicaServer;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
   private static final List<String> HUB = List.of("hub");
@@ -33,7 +35,8 @@ final class SmallCluster implements AutoCloseable {
     this.folder = folder;
     Layout layout = Layout.EMPTY;
     for (String store : List.of("a", "b")) {
-      layout = layout.with(new LayoutChange.AddStore(store, Collections.nCopies(2, List.of(store))));
+      layout =
+          layout.with(new LayoutChange.AddStore(store, Collections.nCopies(2, List.of(store))));
     }
     Network hub = networks.start("hub");
     keep(LedgerServer.start(folder.resolve("ledger"), HUB, hub, layout)).ready().join();
@@ -41,7 +44,9 @@ final class SmallCluster implements AutoCloseable {
     for (String store : List.of("a", "b")) {
       NettyNetwork network = networks.start(store);
       ReplicaServer replica =
-          keep(ReplicaServer.start(folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
+          keep(
+              ReplicaServer.start(
+                  folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
       FragmentService.start(network, replica);
       KeyFilterService.start(network, replica);
     }
@@ -55,7 +60,9 @@ final class SmallCluster implements AutoCloseable {
     GatewaySettings settings =
         new GatewaySettings("127.0.0.1", 0, folder.resolve(name), hash, null, origins, addresses);
     Gateway gateway =
-        keep(Gateway.start(settings, network, keep(LedgerClient.connect(network, HUB)), HUB, List.of(name)));
+        keep(
+            Gateway.start(
+                settings, network, keep(LedgerClient.connect(network, HUB)), HUB, List.of(name)));
     await(() -> gateway.ready().join());
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());
   }

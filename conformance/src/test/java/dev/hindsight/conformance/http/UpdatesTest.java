@@ -1,12 +1,14 @@
 package dev.hindsight.conformance.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class UpdatesTest extends OnSmallCluster {
   private static final String INCREMENT =
       "DELETE { <urn:c> <urn:n> ?n } INSERT { <urn:c> <urn:n> ?m } WHERE { <urn:c> <urn:n> ?n BIND(?n + 1 AS ?m) }";
@@ -28,7 +30,8 @@ class UpdatesTest extends OnSmallCluster {
 
   @Test
   void aRequestThatFailsMidwayChangesNothing() {
-    Client.Reply reply = client.update("INSERT DATA { <urn:x> <urn:p> 1 } ; LOAD <file:///nothing>");
+    Client.Reply reply =
+        client.update("INSERT DATA { <urn:x> <urn:p> 1 } ; LOAD <file:///nothing>");
     assertEquals("403 ADDRESS_NOT_ALLOWED", reply.problem());
     assertEquals("WRITE_NOT_APPLIED", reply.json().get("outcome").asText());
     assertEquals(List.of(), client.quads());
@@ -51,7 +54,10 @@ class UpdatesTest extends OnSmallCluster {
     client.update(shared).ok();
     client.update(shared).ok();
     client.update("INSERT { ?s <urn:r> [ <urn:t> 3 ] } WHERE { ?s <urn:p> 1 ; <urn:q> 2 }").ok();
-    assertEquals(List.of("2,2"), client.rows("SELECT (COUNT(*) AS ?n) (COUNT(DISTINCT ?o) AS ?d) { ?s <urn:r> ?o . ?o <urn:t> 3 }"));
+    assertEquals(
+        List.of("2,2"),
+        client.rows(
+            "SELECT (COUNT(*) AS ?n) (COUNT(DISTINCT ?o) AS ?d) { ?s <urn:r> ?o . ?o <urn:t> 3 }"));
     client.update("DELETE WHERE { ?s ?p ?o }").ok();
     assertEquals(List.of(), client.quads());
   }
@@ -97,8 +103,12 @@ class UpdatesTest extends OnSmallCluster {
   @Test
   void graphsAreCopiedMovedAndCleared() {
     client.update("INSERT DATA { <urn:x> <urn:p> 1 GRAPH <urn:g> { <urn:y> <urn:p> 2 } }").ok();
-    client.update("ADD DEFAULT TO <urn:g> ; COPY <urn:g> TO <urn:store:b> ; CLEAR DEFAULT ; DROP GRAPH <urn:g>").ok();
-    assertEquals("400 BAD_REQUEST", client.update("COPY <urn:misspelt> TO <urn:store:b>").problem());
+    client
+        .update(
+            "ADD DEFAULT TO <urn:g> ; COPY <urn:g> TO <urn:store:b> ; CLEAR DEFAULT ; DROP GRAPH <urn:g>")
+        .ok();
+    assertEquals(
+        "400 BAD_REQUEST", client.update("COPY <urn:misspelt> TO <urn:store:b>").problem());
     assertEquals("409 CONFLICT", client.update("CREATE GRAPH <urn:store:b>").problem());
     assertEquals(List.of("x,p,1,store:b", "y,p,2,store:b"), client.quads());
   }
@@ -106,7 +116,10 @@ class UpdatesTest extends OnSmallCluster {
   @Test
   void withAndUsingChooseWhatIsRead() {
     client.update("INSERT DATA { <urn:x> <urn:p> 1 GRAPH <urn:g> { <urn:y> <urn:p> 2 } }").ok();
-    client.update("WITH <urn:g> DELETE { ?s <urn:p> ?n } INSERT { ?s <urn:q> ?n } WHERE { ?s <urn:p> ?n }").ok();
+    client
+        .update(
+            "WITH <urn:g> DELETE { ?s <urn:p> ?n } INSERT { ?s <urn:q> ?n } WHERE { ?s <urn:p> ?n }")
+        .ok();
     client.update("INSERT { ?s <urn:r> ?n } USING <urn:g> WHERE { ?s ?p ?n }").ok();
     assertEquals(List.of("x,p,1,store:a", "y,q,2,g", "y,r,2,store:a"), client.quads());
   }
@@ -123,8 +136,14 @@ class UpdatesTest extends OnSmallCluster {
     Client.Reply reply = client.update("INSERT DATA {\n <urn:x> <urn:p> }");
     assertEquals("400 QUERY_SYNTAX", reply.problem());
     assertEquals(2, reply.json().get("line").asInt());
-    assertEquals("400 UNKNOWN_STORE", client.update("INSERT DATA { GRAPH <urn:store:c> { <urn:x> <urn:p> 1 } }").problem());
-    assertTrue(client.update("INSERT DATA { <urn:x> <urn:p> \"" + "x".repeat(17 << 20) + "\" }").body().contains("16 MiB"));
+    assertEquals(
+        "400 UNKNOWN_STORE",
+        client.update("INSERT DATA { GRAPH <urn:store:c> { <urn:x> <urn:p> 1 } }").problem());
+    assertTrue(
+        client
+            .update("INSERT DATA { <urn:x> <urn:p> \"" + "x".repeat(17 << 20) + "\" }")
+            .body()
+            .contains("16 MiB"));
     assertEquals("405 METHOD_NOT_ALLOWED", client.get("/sparql?update=CLEAR+ALL").problem());
   }
 }

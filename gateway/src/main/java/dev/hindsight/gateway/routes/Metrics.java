@@ -23,7 +23,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -38,7 +37,7 @@ public final class Metrics {
 
   private final Admission admission;
   private final Readiness readiness;
-  private final Supplier<Map<String, Number>> learning;
+  private final Supplier<Map<String, Number>> others;
   private final Counter failures =
       Counter.builder()
           .name("hindsight_request_failures_total")
@@ -59,10 +58,10 @@ public final class Metrics {
       Stream.of(Route.values()).map(route -> durations.labelValues(route.label())).toList();
 
   /** The supplier's keys are names with their labels, as the text format writes them. */
-  public Metrics(Admission admission, Readiness readiness, Supplier<Map<String, Number>> learning) {
+  public Metrics(Admission admission, Readiness readiness, Supplier<Map<String, Number>> others) {
     this.admission = admission;
     this.readiness = readiness;
-    this.learning = learning;
+    this.others = others;
   }
 
   void record(Route route, Exchange exchange) {
@@ -94,7 +93,8 @@ public final class Metrics {
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
-    new TreeMap<>(learning.get())
+    others
+        .get()
         .forEach((name, value) -> text.writeBytes((name + " " + value + "\n").getBytes(UTF_8)));
     call.exchange()
         .response()

@@ -112,7 +112,7 @@ record SparqlRoutes(Learner learner) {
     }
   }
 
-  private Answer answer(Call call, ParsedQuery parsed, Query query) {
+  private static Answer answer(Call call, ParsedQuery parsed, Query query) {
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       return Descriptions.answer(call, parsed, query);
@@ -126,7 +126,7 @@ record SparqlRoutes(Learner learner) {
                 exchange,
                 format,
                 parsed.form() == ParsedQuery.Form.ASK ? null : parsed.variables());
-    learner.run(query, answer);
+    call.backend().runner().run(query, answer);
     return answer;
   }
 
