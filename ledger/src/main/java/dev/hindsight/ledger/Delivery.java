@@ -69,13 +69,15 @@ final class Delivery<T> {
               "the ledger " + members.names() + " does not answer: " + lastFailure));
       return;
     }
-    int offer = ++offers;
-    String member = order.get((offer - 1) % order.size());
-    if (!awaited.add(member)) {
-      offerAfter(RETRY_MILLIS);
+    offerAfter(patienceMillis);
+    if (awaited.size() == order.size()) {
       return;
     }
-    offerAfter(patienceMillis);
+    while (!awaited.add(order.get(offers % order.size()))) {
+      offers++;
+    }
+    String member = order.get(offers % order.size());
+    int offer = ++offers;
     members
         .call(member, request, leftMillis)
         .whenComplete(

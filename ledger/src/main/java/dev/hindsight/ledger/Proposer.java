@@ -38,7 +38,7 @@ final class Proposer implements AutoCloseable {
    */
   private static final long PACE_NANOS_PER_COMMAND = 1_500_000;
 
-  private static final long MAX_PACE_NANOS = Long.getLong("hindsight.ledger.pace", 8_000_000);
+  private static final long MAX_PACE_NANOS = 8_000_000;
 
   private record Waiting(byte[] command, CompletableFuture<byte[]> receipt) {}
 

@@ -21,6 +21,9 @@ final class RemoteLedger implements LedgerClient {
   private static final long LOOK_UP_PATIENCE_MILLIS = 25;
   private static final long LOOK_UP_LIMIT_MILLIS = 3_000;
 
+  /** A long wait spreads to the next member after this, in case the first is paused. */
+  private static final long WATCH_PATIENCE_MILLIS = 2_000;
+
   private final Members leaderFirst;
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
@@ -102,7 +105,7 @@ final class RemoteLedger implements LedgerClient {
         : new Delivery<>(
                 wait > 0 ? leaderFirst : quickestFirst,
                 request.signed(knownEpoch).number(wait).toBytes(),
-                wait + LOOK_UP_PATIENCE_MILLIS,
+                Math.min(wait, WATCH_PATIENCE_MILLIS) + LOOK_UP_PATIENCE_MILLIS,
                 2 * wait + LOOK_UP_LIMIT_MILLIS,
                 reader)
             .run();
