@@ -3,8 +3,12 @@ package dev.hindsight.learning;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Proposes the plans that are worth a trial. */
 final class Candidates {
   private static final int DRAWS = 3;
+  private static final int NEIGHBOURS = 8;
+
+  /** Even with true fan-outs, the cost of a plan can be misjudged by this factor. */
+  private static final double MODEL_ERROR = 2;
 
   private Candidates() {}
 
@@ -34,12 +42,27 @@ final class Candidates {
         proven(cell, selection)
             .filter(isNew)
             .map(plan -> cell.cost(catalog, likeliest, plan))
-            .filter(plan -> plan.costMicros() < 2 * bar)
+            .filter(plan -> plan.costMicros() < MODEL_ERROR * bar)
             .min(Comparator.comparingDouble(Choices::costMicros));
     if (proven.isPresent()) {
       return proven.get();
     }
     ThreadLocalRandom random = ThreadLocalRandom.current();
+    if (study.misses % 2 == 0) {
+      Optional<Choices> near =
+          neighbours(incumbent, random)
+              .filter(isNew)
+              .limit(NEIGHBOURS)
+              .flatMap(plan -> ifLegal(cell, catalog, likeliest, plan))
+              .filter(
+                  plan ->
+                      plan.costMicros() < MODEL_ERROR * bar
+                          && Math.abs(plan.costMicros() - bar) > 0.02 * bar)
+              .min(Comparator.comparingDouble(Choices::costMicros));
+      if (near.isPresent()) {
+        return near.get();
+      }
+    }
     for (int draw = 0; draw < DRAWS; draw++) {
       Estimates world = beliefs.draw(random.nextLong(), 1 + 0.5 * draw);
       Choices plan = cell.choose(catalog, world);
@@ -50,6 +73,51 @@ final class Candidates {
       }
     }
     return null;
+  }
+
+  /**
+   * Plans one edit away, which find what the cost model gets wrong: first those that send the
+   * stores more keys, whose price key filters can cut, and then those with one item moved.
+   */
+  private static Stream<Choices> neighbours(Choices plan, Random random) {
+    List<Choices> rebound = new ArrayList<>();
+    List<Choices> reordered = new ArrayList<>();
+    for (int block = 0; block < plan.blocks().size(); block++) {
+      List<Choices.Move> moves = plan.blocks().get(block);
+      for (int at = 0; at < moves.size(); at++) {
+        Choices.Move move = moves.get(at);
+        if (move.method() != Choices.Method.BIND) {
+          rebound.add(
+              edited(
+                  plan,
+                  block,
+                  at,
+                  at,
+                  new Choices.Move(move.position(), Choices.Method.BIND, move.step(), 0, 0, 0)));
+        }
+        reordered.add(edited(plan, block, at, random.nextInt(moves.size()), move));
+      }
+    }
+    Collections.shuffle(reordered, random);
+    return Stream.concat(rebound.stream(), reordered.stream());
+  }
+
+  private static Choices edited(Choices plan, int block, int from, int to, Choices.Move move) {
+    List<Choices.Move> moves = new ArrayList<>(plan.blocks().get(block));
+    moves.remove(from);
+    moves.add(to, move);
+    List<List<Choices.Move>> blocks = new ArrayList<>(plan.blocks());
+    blocks.set(block, moves);
+    return new Choices(blocks, 0);
+  }
+
+  private static Stream<Choices> ifLegal(
+      Cell cell, Catalog catalog, Estimates estimates, Choices plan) {
+    try {
+      return Stream.of(cell.cost(catalog, estimates, plan));
+    } catch (IllegalArgumentException illegal) {
+      return Stream.empty();
+    }
   }
 
   /** Plans that have done well for this shape: in a rescue, in another class, or by the catalog. */

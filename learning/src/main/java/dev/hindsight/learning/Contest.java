@@ -13,7 +13,11 @@ import java.util.List;
 final class Contest {
   static final double MARGIN = 0.92;
 
+  /** Pairs from which the spread of the ratio is taken as seen. */
   private static final int LEAST_PAIRS = 3;
+
+  /** With fewer, it is taken to be this: twice the standard deviation of the ratio's logarithm. */
+  private static final double PRIOR_WIDTH = 1.4;
 
   /** One heavy query can outweigh the rest, and then says nothing of how its own ratio varies. */
   private static final double LEAST_NOISE = 0.1;
@@ -61,10 +65,10 @@ final class Contest {
 
   double upperBound() {
     int count = pairs.size();
-    if (count < 2) {
-      return Double.POSITIVE_INFINITY;
-    }
     double ratio = ratio();
+    if (count < LEAST_PAIRS) {
+      return ratio * Math.exp(PRIOR_WIDTH / Math.sqrt(count));
+    }
     double squares =
         pairs.stream().mapToDouble(pair -> Math.pow(pair[0] - ratio * pair[1], 2)).sum();
     double floor = pairs.stream().mapToDouble(pair -> Math.pow(LEAST_NOISE * pair[0], 2)).sum();
@@ -72,8 +76,9 @@ final class Contest {
     return ratio + STUDENT[Math.min(count - 2, STUDENT.length - 1)] * error;
   }
 
+  /** Only once the pairs weigh as much as a mean run, lest light queries alone decide. */
   boolean isWon() {
-    return pairs.size() >= LEAST_PAIRS && upperBound() < MARGIN;
+    return incumbent >= 2 * slack && upperBound() < MARGIN;
   }
 
   /** Whether it is no better, over queries that include a fair share of the heavy ones. */

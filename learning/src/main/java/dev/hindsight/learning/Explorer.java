@@ -14,20 +14,27 @@ import org.jspecify.annotations.Nullable;
  * Looks for better plans, where most work is spent, within a budget.
  *
  * <p>Searches that find nothing are paid for from a purse that fills with a small share of the work
- * that users' queries do. Each miss doubles the work that a cell must do before its next search, so
- * a settled workload pays next to nothing.
+ * that users' queries do, and a larger share of the work that learning has saved them. Every second
+ * miss doubles the work that a cell must do before its next search, so a settled workload pays next
+ * to nothing.
  */
 final class Explorer {
-  private static final double SHARE_OF_WORK = 0.02;
-  private static final double FULL_PURSE_MICROS = 1_500_000;
-  private static final int MAX_RUNNING = 4;
+  private static final double SHARE_OF_WORK = 0.01;
+  private static final double SHARE_OF_SAVINGS = 0.1;
+  private static final double MOST_SAVINGS_COUNTED = 3;
+  private static final double FULL_PURSE_MICROS = 1_000_000;
+  private static final int MAX_RUNNING = 16;
   private static final int MAX_WAITING = 4_096;
-  private static final int LEAST_PANEL = 3;
+  private static final int LEAST_QUERIES = 2;
   private static final int FREE_MISSES = 3;
+
+  /**
+   * What a plan costs drifts with the data and with the key filters held, so no verdict is final.
+   */
+  private static final int MISSES_TO_RETRY = 12;
+
   private static final int MAX_DOUBLINGS = 12;
   private static final long MAX_TURN_NANOS = 20_000_000;
-
-  private record Result(Contest contest, Duel.Verdict verdict) {}
 
   private final Laboratory laboratory;
   private final Selector selector;
@@ -43,7 +50,9 @@ final class Explorer {
   }
 
   void onTraffic(Cell cell, double micros) {
-    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + SHARE_OF_WORK * micros);
+    double saved = cell.selected().isLearned() ? cell.study.gain - 1 : 0;
+    double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
+    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + share * micros);
     cell.study.microsSinceSearch += micros;
     enlist(cell);
   }
@@ -66,12 +75,14 @@ final class Explorer {
   }
 
   private static double promise(Cell cell) {
-    return Math.scalb(cell.study.microsSinceSearch, -Math.min(cell.study.misses, MAX_DOUBLINGS));
+    return Math.scalb(
+        cell.study.microsSinceSearch, -Math.min(cell.study.misses / 2, MAX_DOUBLINGS));
   }
 
   private void enlist(Cell cell) {
     Study study = cell.study;
-    if (study.panel.size() >= LEAST_PANEL
+    if (study.queries >= LEAST_QUERIES
+        && !study.panel.isEmpty()
         && (study.misses < FREE_MISSES || promise(cell) >= study.lastSearchMicros)
         && !cell.selected().pinned()) {
       if (waiting.size() >= MAX_WAITING) {
@@ -96,7 +107,7 @@ final class Explorer {
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> contest(trial, challenger, selection, panel))
+        .run(cell, trial -> trial.challenge(challenger, selection, panel))
         .thenAccept(
             outcome -> {
               running--;
@@ -111,29 +122,18 @@ final class Explorer {
             });
   }
 
-  private static Result contest(
-      Trial trial, PreparedPlan challenger, Selection selection, List<Study.Recent> panel) {
-    Contest contest = trial.challenge(challenger, selection, panel);
-    if (!contest.isWon()) {
-      return new Result(contest, Duel.Verdict.FAILS);
-    }
-    boolean isBaseline = challenger.id().equals(selection.baseline().id());
-    return new Result(
-        contest,
-        isBaseline ? Duel.Verdict.HOLDS : trial.duel(challenger, selection, panel).verdict());
-  }
-
   private void judge(
-      Cell cell, Selection tried, PreparedPlan challenger, @Nullable Result result, double micros) {
+      Cell cell,
+      Selection tried,
+      PreparedPlan challenger,
+      @Nullable Contest contest,
+      double micros) {
     Selection now = cell.selected();
-    if (result == null
-        || result.verdict() == Duel.Verdict.UNDECIDED
-        || now.plan() != tried.plan()
-        || now.pinned()) {
+    if (contest == null || now.plan() != tried.plan() || now.pinned()) {
       missed(cell, micros);
       return;
     }
-    Contest contest = result.contest();
+
     String evidence =
         String.format(
             Locale.ROOT,
@@ -141,18 +141,16 @@ final class Explorer {
             contest.ratio(),
             tried.plan().id(),
             contest.pairs());
-    if (result.verdict() == Duel.Verdict.HOLDS) {
+    if (contest.isWon()) {
       String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
+      cell.study.gain = (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, contest.ratio());
       cell.study.misses = 0;
       enlist(cell);
       return;
     }
-    if (contest.isWon()) {
-      cell.study.reject(
-          challenger.choices(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (contest.ratio() > Contest.MARGIN) {
-      cell.study.reject(challenger.choices(), "needed at least " + evidence);
+    if (contest.ratio() > Contest.MARGIN || contest.pairs() == Study.PANEL_SIZE) {
+      cell.study.reject(challenger.choices(), "not clearly better: needed at least " + evidence);
     }
     missed(cell, micros);
   }
@@ -161,6 +159,9 @@ final class Explorer {
     Study study = cell.study;
     purseMicros -= micros;
     study.lastSearchMicros = micros;
+    if (study.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
+      study.verdicts.clear();
+    }
     if (++study.misses < FREE_MISSES) {
       enlist(cell);
     } else {

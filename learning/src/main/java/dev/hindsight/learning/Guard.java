@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * in.
  */
 final class Guard {
-  private static final int MAX_RUNNING = 4;
+  private static final int MAX_RUNNING = 16;
   private static final int MAX_WAITING = 16_384;
 
   private final Network network;
@@ -102,12 +102,13 @@ final class Guard {
     }
   }
 
-  /** Puts a plan to use that has just held its own against the baseline. */
+  /** Puts a plan to use that has won its trials. Its latency is checked with its next queries. */
   void adopt(Cell cell, PreparedPlan plan, double micros, String reason) {
     adoptions++;
     boolean isBaseline = plan.id().equals(cell.selected().baseline().id());
     decide(decisions.next(cell.shape.id, cell.key, isBaseline ? null : plan, micros, reason));
     cell.study.remeasure(plan.id());
+    cell.study.lease.probation();
   }
 
   void decide(Decision decision) {

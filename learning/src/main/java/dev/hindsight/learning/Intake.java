@@ -18,6 +18,7 @@ final class Intake {
   private long finished;
   private long covered;
   private long replanned;
+  private double workMicros;
 
   Intake(LogClient log, Explorer explorer, Guard guard) {
     this.log = log;
@@ -44,6 +45,7 @@ final class Intake {
     metrics.put("hindsight_forecast_runs_total", finished);
     metrics.put("hindsight_forecast_covered_total", covered);
     metrics.put("hindsight_queries_replanned_total", replanned);
+    metrics.put("hindsight_query_work_seconds_total", workMicros / 1e6);
   }
 
   private void take(Observation seen, long recentRuns) {
@@ -76,7 +78,9 @@ final class Intake {
     if (current && !cell.isHeavyTwin() && selection.forecast().isOutlier(seen.micros())) {
       cell.markHeavy(seen.query());
     }
-    explorer.onTraffic(cell, Math.max(runs.work(), seen.micros()));
+    double micros = Math.max(runs.work(), seen.micros());
+    workMicros += micros;
+    explorer.onTraffic(cell, micros);
   }
 
   private static void noticeChangedData(Cell cell) {

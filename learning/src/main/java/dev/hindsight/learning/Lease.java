@@ -8,11 +8,11 @@ package dev.hindsight.learning;
  * #GRACE_NANOS} from then.
  */
 final class Lease {
-  static final long TERM_NANOS = 30_000_000_000L;
+  static final long TERM_NANOS = 34_000_000_000L;
   static final long GRACE_NANOS = 8_000_000_000L;
 
-  private static final long EARLIEST_RENEWAL_NANOS = 12_000_000_000L;
-  private static final long RENEWAL_WINDOW_NANOS = 10_000_000_000L;
+  private static final long EARLIEST_RENEWAL_NANOS = 20_000_000_000L;
+  private static final long RENEWAL_WINDOW_NANOS = 6_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000_000L;
 
   private boolean granted;

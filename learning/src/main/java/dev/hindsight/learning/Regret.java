@@ -6,6 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.learning.history.ClassHistory;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Planner;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayDeque;
@@ -38,7 +39,14 @@ final class Regret {
   private static final double BASELINE_CUT_OFF = 200;
 
   /** Mean work of a run, in microseconds. */
-  private record Finding(Cell cell, double chosen, double baseline, double best, int plans) {}
+  private record Finding(
+      Cell cell,
+      double chosen,
+      double baseline,
+      double best,
+      int plans,
+      Choices inUse,
+      Choices winner) {}
 
   private final Laboratory laboratory;
   private final Selector selector;
@@ -102,6 +110,7 @@ final class Regret {
             List.of(selection.plan().choices().id(), selection.baseline().choices().id()));
     ClassHistory history = new ClassHistory();
     int absorbed = 0;
+    Choices winner = (baseline < chosen ? selection.baseline() : selection.plan()).choices();
     for (int attempt = 0; attempt < ATTEMPTS + proven.size(); attempt++) {
       trial.samples().listIterator(absorbed).forEachRemaining(history::add);
       absorbed = trial.samples().size();
@@ -113,12 +122,23 @@ final class Regret {
               : selector.plan(cell, () -> propose(cell, selection.catalog(), beliefs, turn));
       if (tried.add(plan.id())) {
         Choices costed = cell.cost(selection.catalog(), beliefs.likeliest(), plan);
-        best = Math.min(best, total(trial, cell.prepare(costed), panel, best));
+        double micros = total(trial, cell.prepare(costed), panel, best);
+        winner = micros < best ? plan : winner;
+        best = Math.min(best, micros);
       }
       Fiber.pass();
     }
     int runs = panel.size();
-    return new Finding(cell, chosen / runs, baseline / runs, best / runs, tried.size());
+    Estimates learned =
+        selector.beliefs(cell).given(List.copyOf(history.steps().values())).likeliest();
+    return new Finding(
+        cell,
+        chosen / runs,
+        baseline / runs,
+        best / runs,
+        tried.size(),
+        cell.cost(selection.catalog(), learned, selection.plan().choices()),
+        cell.cost(selection.catalog(), learned, winner));
   }
 
   /** In turn: the model's best, a plan for a far-fetched world, and a plan that owes it nothing. */
@@ -162,13 +182,28 @@ final class Regret {
             .map(
                 found ->
                     Reports.object(
-                        "shape", found.cell().shape.id,
-                        "class", Cell.describe(found.cell().key),
-                        "queries", found.cell().study.queries,
-                        "chosenMicros", Math.round(found.chosen()),
-                        "baselineMicros", Math.round(found.baseline()),
-                        "bestMicros", Math.round(found.best()),
-                        "plansTried", found.plans()))
+                        "shape",
+                        found.cell().shape.id,
+                        "class",
+                        Cell.describe(found.cell().key),
+                        "queries",
+                        found.cell().study.queries,
+                        "chosenMicros",
+                        Math.round(found.chosen()),
+                        "baselineMicros",
+                        Math.round(found.baseline()),
+                        "bestMicros",
+                        Math.round(found.best()),
+                        "plansTried",
+                        found.plans(),
+                        "chosenPredictedMicros",
+                        Math.round(found.inUse().costMicros()),
+                        "bestPredictedMicros",
+                        Math.round(found.winner().costMicros()),
+                        "chosenSteps",
+                        Reports.steps(found.cell().shape.outline, found.inUse(), null),
+                        "bestSteps",
+                        Reports.steps(found.cell().shape.outline, found.winner(), null)))
             .toList());
     return report;
   }

@@ -189,7 +189,7 @@ final class Reports {
         "latencyMillis", millis(period.logLatency()));
   }
 
-  private static List<Map<String, Object>> steps(
+  static List<Map<String, Object>> steps(
       Outline outline, Choices choices, @Nullable RunStats actual) {
     List<Map<String, Object>> steps = new ArrayList<>();
     for (int block = 0; block < choices.blocks().size(); block++) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the learning thread knows of a cell, and where its search and its lease stand. */
 final class Study {
-  private static final int PANEL_SIZE = 12;
+  static final int PANEL_SIZE = 12;
   private static final int PANEL_WINDOW_RUNS = 96;
   private static final int MAX_PANEL_BYTES = 16 << 10;
   private static final int MAX_VERDICTS = 48;
@@ -42,6 +42,11 @@ final class Study {
 
   /** Searches in a row that found nothing better. */
   int misses;
+
+  /**
+   * How many times as much work the baseline needs as the learned plan, by this gateway's trials.
+   */
+  double gain = 1;
 
   double microsSinceSearch;
   double lastSearchMicros;

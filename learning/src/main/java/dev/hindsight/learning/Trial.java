@@ -65,7 +65,7 @@ final class Trial {
     return contest;
   }
 
-  /** Times a learned plan against the baseline. Pairs that met a stalled replica do not count. */
+  /** Times a learned plan against the baseline. */
   Duel duel(PreparedPlan learned, Selection selection, List<Study.Recent> panel) {
     Duel duel = new Duel();
     for (int turn = 0;
@@ -85,7 +85,7 @@ final class Trial {
           retry < 2
               && ours.stats().finished()
               && !theirs.stats().finished()
-              && theirs.nanos() < ours.nanos();
+              && time(theirs, ours) < time(ours, theirs);
           retry++) {
         theirs = run(selection.baseline(), recent, rout(theirs.micros()));
       }
@@ -121,14 +121,18 @@ final class Trial {
   }
 
   private static void score(Duel duel, Run ours, Run theirs) {
-    if (ours.stats().disturbed() || theirs.stats().disturbed()) {
-      return;
-    }
     if (theirs.stats().finished()) {
-      duel.add(ours.stats().finished() ? ours.nanos() : Long.MAX_VALUE, theirs.nanos());
-    } else if (ours.stats().finished() && theirs.nanos() >= ours.nanos()) {
+      duel.add(ours.stats().finished() ? time(ours, theirs) : Long.MAX_VALUE, time(theirs, ours));
+    } else if (ours.stats().finished() && time(theirs, ours) >= time(ours, theirs)) {
       duel.addRout();
     }
+  }
+
+  /** If either run of a pair met a stalled replica, their work stands in for their latency. */
+  private static long time(Run run, Run other) {
+    return run.stats().disturbed() || other.stats().disturbed()
+        ? Math.round(run.micros() * 1000)
+        : run.nanos();
   }
 
   private static double rout(double micros) {

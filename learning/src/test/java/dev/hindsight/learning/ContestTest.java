@@ -9,13 +9,12 @@ import org.junit.jupiter.api.Test;
 
 class ContestTest {
   @Test
-  void aMuchCheaperPlanWinsOnItsThirdPair() {
+  void aMuchCheaperPlanWinsOnceItHasBeatenAMeanRunsWorth() {
     Contest contest = new Contest(1000);
     contest.add(100, 900);
-    contest.add(120, 1200);
     assertFalse(contest.isWon());
 
-    contest.add(90, 800);
+    contest.add(120, 1200);
 
     assertTrue(contest.isWon());
   }

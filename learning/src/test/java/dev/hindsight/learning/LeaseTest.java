@@ -28,11 +28,11 @@ class LeaseTest {
     owner.renew(0);
     other.renew(0);
 
-    assertTrue(owner.onTraffic(13 * SECOND, 0));
-    assertFalse(other.onTraffic(13 * SECOND, 0.5));
-    other.renew(14 * SECOND);
+    assertTrue(owner.onTraffic(21 * SECOND, 0));
+    assertFalse(other.onTraffic(21 * SECOND, 0.5));
+    other.renew(22 * SECOND);
 
-    assertFalse(other.onTraffic(20 * SECOND, 0.5));
+    assertFalse(other.onTraffic(30 * SECOND, 0.5));
   }
 
   @Test
