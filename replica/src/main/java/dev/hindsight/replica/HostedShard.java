@@ -2,8 +2,10 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class HostedShard {
   private static final Logger LOG = LoggerFactory.getLogger(HostedShard.class);
   private static final long ROUND_MILLIS = 2_000;
+  private static final long FIRST_BACK_OFF_MILLIS = 50;
   private static final long LAST_BACK_OFF_MILLIS = 5_000;
 
   /** One incarnation and its open folder. */
@@ -33,6 +38,10 @@ final class HostedShard {
   private final int shard;
   private final CompletableFuture<HindsightException> stopping = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  /** Held while the folder is open. */
+  private final Lock inUse = new ReentrantLock();
+
   private Layout layout;
   private volatile @Nullable Life life;
   private volatile String trouble = "opening";
@@ -92,22 +101,48 @@ final class HostedShard {
         shard, state, current.disk().applied(), current.disk().store().diskBytes());
   }
 
+  /** Reads the open folder, or opens it for that between two lives. It blocks. */
+  Inventory inventory(ReplicaRequest.Survey survey) throws IOException {
+    while (!inUse.tryLock()) {
+      Life current = life;
+      try {
+        if (current != null) {
+          return Inventory.take(shard, current.disk(), survey);
+        }
+      } catch (HindsightException failure) {
+        if (current == null || !current.replica().ended().isDone()) {
+          throw failure;
+        }
+      }
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(FIRST_BACK_OFF_MILLIS / 2));
+    }
+    try {
+      return Inventory.ofFolder(folder, shard, world.network(), survey);
+    } finally {
+      inUse.unlock();
+    }
+  }
+
   private void run() {
     long backOffMillis = 0;
     while (!completes(stopping, backOffMillis)) {
       long began = world.timers().nowMillis();
       HindsightException cause;
+      inUse.lock();
       try {
         cause = live();
       } catch (IOException | RuntimeException | Error failure) {
         cause = HindsightException.of(failure);
+      } finally {
+        inUse.unlock();
       }
       if (!stopping.isDone()) {
         trouble = "failed: " + cause.getMessage();
         LOG.warn("shard {} starts again: {}", shard, cause.getMessage(), cause.getCause());
       }
       boolean lasted = world.timers().nowMillis() - began > LAST_BACK_OFF_MILLIS;
-      backOffMillis = lasted ? 0 : Math.clamp(2 * backOffMillis, 50, LAST_BACK_OFF_MILLIS);
+      backOffMillis =
+          lasted ? 0 : Math.clamp(2 * backOffMillis, FIRST_BACK_OFF_MILLIS, LAST_BACK_OFF_MILLIS);
     }
     stopped.complete(true);
   }

@@ -2,16 +2,20 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,12 +38,14 @@ final class Hosting implements AutoCloseable {
   private final Surroundings world;
   private final Path folder;
   private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
+  private final Set<Integer> kept = new HashSet<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   /** By shard id. Replaced, never changed, so that readers need no lock. */
   private volatile @Nullable HostedShard[] shards = new HostedShard[0];
 
   private volatile long epoch = -1;
+  private Layout newest = Layout.EMPTY;
 
   Hosting(Surroundings world, Path folder) {
     this.world = world;
@@ -76,7 +82,7 @@ final class Hosting implements AutoCloseable {
         }
       } catch (HindsightException unreachable) {
         LOG.debug("no layout yet: {}", unreachable.getMessage());
-      } catch (IOException failure) {
+      } catch (IOException | RuntimeException failure) {
         LOG.warn("a dropped shard's folder stays for now: {}", failure.toString());
       }
     }
@@ -100,6 +106,7 @@ final class Hosting implements AutoCloseable {
       }
     }
     shards = next;
+    newest = layout;
     epoch = layout.epoch();
   }
 
@@ -115,6 +122,7 @@ final class Hosting implements AutoCloseable {
   private List<Shard> unwanted(Layout layout) {
     return layout.shards().stream()
         .filter(shard -> get(shard.id()) != null || Files.exists(folderOf(shard.id())))
+        .filter(shard -> !kept.contains(shard.id()))
         .filter(shard -> !isHere(shard) || isPastGrace(layout, shard))
         .toList();
   }
@@ -148,6 +156,11 @@ final class Hosting implements AutoCloseable {
   private synchronized void evict(Layout layout) throws IOException {
     host(layout);
     for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(layout)) {
+      if (holdsLostCommits(shard.id())) {
+        LOG.warn("shard {} is kept: it has commits that the ledger lacks", shard.id());
+        kept.add(shard.id());
+        continue;
+      }
       HostedShard hosted = get(shard.id());
       if (hosted != null) {
         @Nullable HostedShard[] next = shards.clone();
@@ -158,6 +171,31 @@ final class Hosting implements AutoCloseable {
       LOG.info("deleting shard {}, which this node no longer holds", shard.id());
       Folders.delete(folderOf(shard.id()));
     }
+  }
+
+  /** A ledger that has lost everything starts from its first layout. That must delete no data. */
+  private boolean holdsLostCommits(int shard) throws IOException {
+    long applied = inventory(shard, new ReplicaRequest.Survey(false, List.of())).report().applied();
+    return applied > Fiber.await(world.ledger().snapshot()).lastCommit(shard);
+  }
+
+  /** Describes every shard's folder, hosted or not. It blocks. */
+  synchronized LedgerRebuild.Answer survey(ReplicaRequest.Survey survey) throws IOException {
+    List<Inventory> found = new ArrayList<>();
+    for (Path path : Folders.list(Folders.create(folder))) {
+      String name = path.getFileName().toString();
+      if (name.matches(PREFIX + "\\d{1,9}")) {
+        found.add(inventory(Integer.parseInt(name.substring(PREFIX.length())), survey));
+      }
+    }
+    return new LedgerRebuild.Answer(newest, found);
+  }
+
+  private Inventory inventory(int shard, ReplicaRequest.Survey survey) throws IOException {
+    HostedShard hosted = get(shard);
+    return hosted == null
+        ? Inventory.ofFolder(folderOf(shard), shard, world.network(), survey)
+        : hosted.inventory(survey);
   }
 
   private Path folderOf(int shard) {

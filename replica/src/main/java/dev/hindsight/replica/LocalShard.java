@@ -6,6 +6,7 @@ import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Change;
 import dev.hindsight.storage.ShardStore;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
+  private final Path folder;
   private final Peers peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
@@ -47,6 +50,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
   LocalShard(Path folder, Shard shard, Network network) throws IOException {
 
+    this.folder = folder;
     peers = new Peers(network);
     shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
     data = new DataFolders(folder, shard, failure::complete);
@@ -60,15 +64,11 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void replay(LogEntry entry) {
-    switch (entry) {
-      case LogEntry.Staged(WriteId id, Batch batch) -> staged.put(id, batch);
-      case LogEntry.Dropped(WriteId id) -> staged.remove(id);
-      case LogEntry.Applied(Commit commit) -> {
-        if (commit.link().previous() == applied() && hasFiles(commit.batch())) {
-          store(commit);
-        }
-        staged.remove(commit.link().id());
-      }
+    entry.updateStaged(staged);
+    if (entry instanceof LogEntry.Applied(Commit commit)
+        && commit.link().previous() == applied()
+        && hasFiles(commit.batch())) {
+      store(commit);
     }
   }
 
@@ -166,7 +166,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void store(Commit commit) {
-    Batch batch = commit.batch();
+    store().apply(commit.link().version(), changeOf(commit.batch()));
+  }
+
+  private Change changeOf(Batch batch) {
     Change change = Change.decode(new Decoder(batch.change()));
     if (batch.hasFiles()) {
       change =
@@ -174,7 +177,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
               batch.subtracted().stream().map(shelf::path).toList(),
               batch.added().stream().map(shelf::path).toList());
     }
-    store().apply(commit.link().version(), change);
+    return change;
   }
 
   @Override
@@ -210,6 +213,26 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {
     return Blocking.call(threads, () -> loans.read(request));
+  }
+
+  /** Passes on every entry of the log. It blocks. */
+  void readLog(Consumer<LogEntry> reader) {
+    Fiber.await(log.readAll(reader));
+  }
+
+  /** Shows what a staged batch inserts, unless its files are not all here. It blocks. */
+  void preview(Batch batch, Consumer<ShardView> reader) throws IOException {
+    if (!hasFiles(batch)) {
+      return;
+    }
+    Path scratch = folder.resolve("preview");
+    Folders.delete(scratch);
+    try (ShardStore alone = ShardStore.open(scratch)) {
+      alone.apply(1, changeOf(batch));
+      reader.accept(alone.view(1));
+    } finally {
+      Folders.delete(scratch);
+    }
   }
 
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */

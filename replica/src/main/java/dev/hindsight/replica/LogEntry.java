@@ -4,6 +4,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Map;
 
 /** A record of the staging log: a tag and the fields in order. */
 sealed interface LogEntry {
@@ -13,6 +14,15 @@ sealed interface LogEntry {
   record Applied(Commit commit) implements LogEntry {}
 
   record Dropped(WriteId id) implements LogEntry {}
+
+  /** Plays this entry on the batches that are staged and neither applied nor dropped. */
+  default void updateStaged(Map<WriteId, Batch> staged) {
+    switch (this) {
+      case Staged(WriteId id, Batch batch) -> staged.put(id, batch);
+      case Applied(Commit commit) -> staged.remove(commit.link().id());
+      case Dropped(WriteId id) -> staged.remove(id);
+    }
+  }
 
   /** The tags are stored: never reuse one. */
   default byte[] encode() {

@@ -133,6 +133,19 @@ final class LogParts implements AutoCloseable {
     }
   }
 
+  void readAll(Consumer<LogEntry> reader) throws IOException {
+    for (Stored stored : parts.values()) {
+      stored
+          .file()
+          .scan(
+              0,
+              (_, payload) -> {
+                reader.accept(LogEntry.decode(payload));
+                return true;
+              });
+    }
+  }
+
   /**
    * Deletes the oldest files while the log is over its size, unless they hold a staged batch.
    *

@@ -86,8 +86,14 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private CompletableFuture<byte[]> handle(byte[] message) {
     Decoder in = new Decoder(message);
-    HostedShard.Life life = lifeOf(in.natural());
+    int shard = in.natural();
     ReplicaRequest request = ReplicaRequest.decode(in);
+    if (request instanceof ReplicaRequest.Survey survey) {
+      return Blocking.call(
+          Thread.ofPlatform().daemon().name("survey")::start,
+          () -> hosting.survey(survey).encode());
+    }
+    HostedShard.Life life = lifeOf(shard);
     LocalShard disk = life.disk();
     return switch (request) {
       case ReplicaRequest.Upload upload -> disk.receive(upload).thenApply(_ -> NOTHING);

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -108,17 +107,28 @@ final class StagingLog implements AutoCloseable {
 
   /** The unbroken run of commits after a version, up to the size of an answer to a peer. */
   CompletableFuture<List<Commit>> history(long afterVersion) {
-    return run(
+    return Blocking.call(
+        thread,
         () -> {
           Chain chain = new Chain(afterVersion);
           parts.scan(afterVersion, chain::offer);
-          List<Encoded> unwritten;
-          synchronized (this) {
-            unwritten = List.copyOf(buffer);
-          }
-          unwritten.forEach(encoded -> chain.offer(encoded.entry()));
+          unwritten().forEach(chain::offer);
           return chain.commits;
         });
+  }
+
+  /** Passes on every entry, on the log's thread. */
+  CompletableFuture<Void> readAll(Consumer<LogEntry> reader) {
+    return Blocking.run(
+        thread,
+        () -> {
+          parts.readAll(reader);
+          unwritten().forEach(reader);
+        });
+  }
+
+  private synchronized List<LogEntry> unwritten() {
+    return buffer.stream().map(Encoded::entry).toList();
   }
 
   private static final class Chain {
@@ -145,20 +155,12 @@ final class StagingLog implements AutoCloseable {
 
   /** See {@link LogParts#trim}. */
   CompletableFuture<Boolean> trim(long durableVersion) {
-    return run(() -> parts.trim(durableVersion));
+    return Blocking.call(thread, () -> parts.trim(durableVersion));
   }
 
   /** Fails as {@code CORRUPT} on finding damage. */
-  CompletableFuture<Boolean> scrub() {
-    return run(
-        () -> {
-          parts.scrub();
-          return true;
-        });
-  }
-
-  private <T> CompletableFuture<T> run(Callable<T> task) {
-    return Blocking.call(thread, task);
+  CompletableFuture<Void> scrub() {
+    return Blocking.run(thread, parts::scrub);
   }
 
   private static HindsightException closed() {

@@ -46,19 +46,11 @@ final class SimulatedDisk implements ShardDisk {
     this.peers = peers;
     data = new ArrayList<>(platter.flushed());
     for (LogEntry entry : platter.log()) {
-      note(entry, staged);
+      entry.updateStaged(staged);
       if (entry instanceof LogEntry.Applied(Commit commit)
           && commit.link().previous() == applied()) {
         data.add(commit);
       }
-    }
-  }
-
-  private static void note(LogEntry entry, Map<WriteId, Batch> staged) {
-    switch (entry) {
-      case LogEntry.Staged(WriteId id, Batch batch) -> staged.put(id, batch);
-      case LogEntry.Dropped(WriteId id) -> staged.remove(id);
-      case LogEntry.Applied(Commit commit) -> staged.remove(commit.link().id());
     }
   }
 
@@ -67,7 +59,7 @@ final class SimulatedDisk implements ShardDisk {
     write();
     flush();
     Map<WriteId, Batch> open = new LinkedHashMap<>();
-    platter.log().forEach(entry -> note(entry, open));
+    platter.log().forEach(entry -> entry.updateStaged(open));
     platter.log().clear();
     open.forEach((id, batch) -> platter.log().add(new LogEntry.Staged(id, batch)));
   }

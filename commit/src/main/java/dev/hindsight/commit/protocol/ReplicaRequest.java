@@ -43,6 +43,14 @@ public sealed interface ReplicaRequest {
   /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
   record Probe() implements ReplicaRequest {}
 
+  /**
+   * Asks a node what all its shards hold, to rebuild the ledger. The shard's id is ignored.
+   *
+   * @param contents whether to list graphs and predicates, which takes reading all data
+   * @param committed staged writes whose contents count too
+   */
+  record Survey(boolean contents, List<WriteId> committed) implements ReplicaRequest {}
+
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -75,6 +83,8 @@ public sealed interface ReplicaRequest {
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
       case Probe _ -> out.number(9);
+      case Survey(boolean contents, List<WriteId> committed) ->
+          out.number(10).bool(contents).list(committed, (_, id) -> id.encode(out));
     }
     return out.toBytes();
   }
@@ -92,6 +102,7 @@ public sealed interface ReplicaRequest {
       case 7 -> new Borrow(in.number());
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
+      case 10 -> new Survey(in.bool(), in.list(WriteId::decode));
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

@@ -1,0 +1,138 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.LedgerAdmin.ReplicaReport;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/**
+ * What one shard's folder holds, for rebuilding a ledger that has lost commits.
+ *
+ * @param graphs with {@code predicates}, empty unless the contents were asked for
+ */
+record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predicates) {
+  private static final int ROWS = 4096;
+
+  /** The namespaces of a predicate's subjects and objects. */
+  record Spread(Namespaces subjects, Namespaces objects) {
+    Spread plus(Spread other) {
+      return new Spread(subjects.union(other.subjects), objects.union(other.objects));
+    }
+  }
+
+  /** Opens a folder that nobody has open. With no layout at hand, it is read as a whole range. */
+  static Inventory ofFolder(Path folder, int shard, Network network, ReplicaRequest.Survey survey)
+      throws IOException {
+    Shard unplaced =
+        new Shard(shard, 0, 0, Shard.KEY_COUNT, List.of(), List.of(), 0, Shard.NO_PARENT, 0, false);
+    try (LocalShard disk = new LocalShard(folder, unplaced, network)) {
+      return take(shard, disk, survey);
+    }
+  }
+
+  /** Reads the whole log and, if asked, all data. It blocks. */
+  static Inventory take(int shard, LocalShard disk, ReplicaRequest.Survey survey)
+      throws IOException {
+    List<Link> recent = new ArrayList<>();
+    Map<WriteId, Batch> staged = new HashMap<>();
+    disk.readLog(
+        entry -> {
+          entry.updateStaged(staged);
+          if (entry instanceof LogEntry.Applied(Commit commit)) {
+            recent.add(commit.link());
+          }
+        });
+    long applied = disk.applied();
+    Inventory inventory =
+        new Inventory(
+            new ReplicaReport(shard, applied, recent, staged.keySet()),
+            new HashSet<>(),
+            new HashMap<>());
+    if (survey.contents()) {
+      inventory.add(disk.view(applied));
+      for (WriteId id : survey.committed()) {
+        Batch batch = staged.get(id);
+        if (batch != null) {
+          disk.preview(batch, inventory::add);
+        }
+      }
+    }
+    return inventory;
+  }
+
+  /** Reads a view through, and closes it. */
+  private void add(ShardView view) {
+    try (view) {
+      int[][] rows = new int[4][ROWS];
+      Slice term = new Slice();
+      IntFunction<Slice> read =
+          id -> {
+            view.read(id, term);
+            return term;
+          };
+      Set<Integer> graphIds = new HashSet<>();
+      Map<Integer, Spread> spreads = new HashMap<>();
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
+      for (int count = ROWS; count == ROWS; ) {
+        count = cursor.next(rows[0], rows[1], rows[2], rows[3], 0, ROWS);
+        for (int row = 0; row < count; row++) {
+          Namespaces subject = Namespaces.of(read.apply(rows[0][row]).namespace());
+          Namespaces object = Namespaces.of(read.apply(rows[2][row]).namespace());
+          spreads.merge(rows[1][row], new Spread(subject, object), Spread::plus);
+          graphIds.add(rows[3][row]);
+        }
+      }
+      graphIds.forEach(id -> graphs.add(read.apply(id).toTerm()));
+      spreads.forEach(
+          (id, spread) -> predicates.merge(read.apply(id).toTerm(), spread, Spread::plus));
+    }
+  }
+
+  void encode(Encoder out) {
+    out.number(report.shard())
+        .number(report.applied())
+        .list(report.recent(), ReplicaRequest::encodeLink);
+    out.list(report.staged(), (_, id) -> id.encode(out))
+        .list(graphs, Encoder::term)
+        .number(predicates.size());
+    predicates.forEach(
+        (predicate, spread) -> {
+          spread.subjects().encode(out.term(predicate));
+          spread.objects().encode(out);
+        });
+  }
+
+  static Inventory decode(Decoder in) {
+    ReplicaReport report =
+        new ReplicaReport(
+            in.natural(),
+            in.number(),
+            in.list(ReplicaRequest::decodeLink),
+            Set.copyOf(in.list(WriteId::decode)));
+    Inventory inventory =
+        new Inventory(report, Set.copyOf(in.list(Decoder::term)), new HashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      inventory.predicates.put(in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in)));
+    }
+    return inventory;
+  }
+}
