@@ -60,7 +60,7 @@ final class GainCommand extends DrivingCommand {
     out()
         .printf(
             "Learning gain: %.2f (the median; rounds from %.2f to %.2f)%n",
-            gains[rounds / 2], gains[0], gains[rounds - 1]);
+            gains[(rounds - 1) / 2], gains[0], gains[rounds - 1]);
     return reports;
   }
 

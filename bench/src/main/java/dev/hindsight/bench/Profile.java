@@ -1,6 +1,7 @@
 package dev.hindsight.bench;
 
 import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Evaluator;
 import dev.hindsight.bench.shape.QueryText;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 /** Measures a workload's own properties from its model, with no server. */
 final class Profile {
   private static final int DRAWS = 50_000;
-  private static final int ORDERS = 12;
+  private static final int ORDERS = 24;
   private static final int CONSTANTS = 8;
   private static final int MOST_STEPS = 200_000;
 
@@ -111,20 +112,54 @@ final class Profile {
 
   /** Compares random join orders that grow from the constants, so none scans or cross-joins. */
   private void difficulty() {
-    List<long[]> ratios = workload.shapes().parallelStream().map(this::orderRatios).toList();
+    List<Ratios> ratios = workload.shapes().parallelStream().map(this::ratios).toList();
     out.printf(
         "difficulty: %d random join orders for each shape, all from its constants%n", ORDERS);
-    spread("worst order over best", ratios, ratio -> ratio[0]);
-    share("worst costs 10 times the best", ratios, ratio -> ratio[0] >= 10);
-    share("worst costs 100 times the best", ratios, ratio -> ratio[0] >= 100);
-    share("so does starting from another pattern", ratios, ratio -> ratio[1] >= 100);
-    share("the best order depends on the constant", ratios, ratio -> ratio[2] > 0);
+    spread("worst order over best", ratios, Ratios::worst);
+    share("worst costs 10 times the best", ratios, ratio -> ratio.worst >= 10);
+    share("worst costs 100 times the best", ratios, ratio -> ratio.worst >= 100);
+    share("scanning the largest predicate first does", ratios, ratio -> ratio.scan >= 100);
+    share("the best order depends on the constant", ratios, Ratios::dependsOnConstant);
+    List<Ratios> flipped =
+        IntStream.range(0, ratios.size())
+            .filter(i -> readsBulk(workload.shapes().get(i)))
+            .mapToObj(ratios::get)
+            .toList();
+    if (!flipped.isEmpty()) {
+      out.printf("the bulk file: %d shapes read it%n", flipped.size());
+      spread("old best over new best", flipped, Ratios::staleAfterBulk);
+    }
   }
 
-  /** The worst order and the worst first scan over the best order, and whether orders disagree. */
-  private long[] orderRatios(Shape shape) {
-    SplittableRandom random = new SplittableRandom(shape.name().hashCode());
+  /** How the orders of one shape compare, each as a ratio to the best order's steps. */
+  private record Ratios(long worst, long scan, boolean dependsOnConstant, long staleAfterBulk) {}
+
+  private Ratios ratios(Shape shape) {
     Graph graph = workload.graph();
+    long[][] steps = steps(shape, false);
+    long[] totals = totals(steps);
+    long best = Arrays.stream(totals).min().orElseThrow();
+    int bestOrder =
+        IntStream.range(0, ORDERS).filter(i -> totals[i] == best).findFirst().orElseThrow();
+    long largest =
+        shape.core().stream()
+            .flatMap(triple -> triple.property().links().stream())
+            .filter(link -> !link.bulk())
+            .mapToLong(link -> (long) graph.edgesPerUnit(link) * graph.units())
+            .max()
+            .orElse(0);
+    long[] afterBulk = readsBulk(shape) ? totals(steps(shape, true)) : totals;
+    return new Ratios(
+        Arrays.stream(totals).max().orElseThrow() / best,
+        largest * CONSTANTS / best,
+        IntStream.range(0, CONSTANTS)
+            .anyMatch(i -> Stream.of(steps).anyMatch(costs -> 2 * costs[i] < steps[bestOrder][i])),
+        afterBulk[bestOrder] / Arrays.stream(afterBulk).min().orElseThrow());
+  }
+
+  /** The steps of each order for each constant. Both are the same whenever the shape is. */
+  private long[][] steps(Shape shape, boolean withBulk) {
+    SplittableRandom random = new SplittableRandom(shape.name().hashCode());
     int[][] orders = new int[ORDERS][];
     Arrays.setAll(orders, _ -> random.ints(shape.core().size(), 0, 1000).toArray());
     long[][] steps = new long[ORDERS][CONSTANTS];
@@ -132,23 +167,20 @@ final class Profile {
       long[] row = workload.constants().draw(shape, (constant + 0.5) / CONSTANTS, random);
       for (int order = 0; order < ORDERS; order++) {
         steps[order][constant] =
-            Evaluator.steps(graph, false, shape, row, orders[order], MOST_STEPS);
+            Evaluator.steps(workload.graph(), withBulk, shape, row, orders[order], MOST_STEPS);
       }
     }
-    Arrays.sort(steps, Comparator.comparingLong(costs -> Arrays.stream(costs).sum()));
-    long best = Arrays.stream(steps[0]).sum();
-    boolean disagree =
-        IntStream.range(0, CONSTANTS)
-            .anyMatch(i -> Stream.of(steps).anyMatch(costs -> 2 * costs[i] < steps[0][i]));
-    long scan =
-        shape.core().stream()
-            .flatMap(triple -> triple.property().links().stream())
-            .mapToLong(link -> (long) graph.edgesPerUnit(link) * graph.units())
-            .max()
-            .orElse(0);
-    return new long[] {
-      Arrays.stream(steps[ORDERS - 1]).sum() / best, scan * CONSTANTS / best, disagree ? 1 : 0
-    };
+    return steps;
+  }
+
+  private static long[] totals(long[][] steps) {
+    return Stream.of(steps).mapToLong(costs -> Arrays.stream(costs).sum()).toArray();
+  }
+
+  private static boolean readsBulk(Shape shape) {
+    return shape.core().stream()
+        .flatMap(triple -> triple.property().links().stream())
+        .anyMatch(Link::bulk);
   }
 
   private <T> void spread(String name, List<T> items, ToLongFunction<T> measure) {

@@ -16,6 +16,6 @@ public record Result(Report report, Chart chart, List<String> findings) {
     while (settled > from && normal.test(report.during(series, settled - 1, settled))) {
       settled--;
     }
-    return settled == end ? "never" : "after " + (settled - from) + " s";
+    return settled == end ? "not by the end" : "after " + (settled - from) + " s";
   }
 }

@@ -105,7 +105,7 @@ public final class Staleness {
       return change.name + ": it took longer than its phase, so give a longer --phase";
     }
     return ("%s of %,d triples in %.1f s: the slowest query took %.0f ms; each second's p99 is within"
-            + " 40 ms %s; flipped shapes have a mean of %.2f ms in the first 5 s and %.2f ms in the last %d")
+            + " 40 ms: %s; flipped shapes have a mean of %.2f ms in the first 5 s and %.2f ms in the last %d")
         .formatted(
             change.name,
             change.triples,

@@ -56,7 +56,7 @@ final class HostileSchema {
 
   final List<Link> atPractice = new ArrayList<>();
 
-  /** From a case to its notes: rare, until the bulk file makes it wide. */
+  /** From a case to its notes: few, until the bulk file makes it wide. */
   final List<Link> noted = new ArrayList<>();
 
   final Link similar;
@@ -88,8 +88,8 @@ final class HostileSchema {
               link(visitor, role(SEATS, family + 1), practice, one(1, 0.2))));
       atHospital.add(link(patient, "treatedAt", hospital, many(1, 1.5, 0, 0.3)));
       atPractice.add(link(patient, "treatedAt", practice, many(1, 1.5, 0, 0.2)));
-      noted.add(link(patient, "notedIn", note, many(0.06, 1.5, 0, 0.2)));
-      schema.bulkLink(patient, "notedIn", draft, many(1, 36, 0, 0.1), bulk);
+      noted.add(link(patient, "notedIn", note, many(0.3, 1.5, 0, 0.2)));
+      schema.bulkLink(patient, "notedIn", draft, many(1, 39, 0, 0.1), bulk);
     }
     // These keep the predicate's count at a tenth of what the bulk file brings it to.
     link(agent, "notedIn", note, one(1, 0.2));

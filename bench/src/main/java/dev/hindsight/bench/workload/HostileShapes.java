@@ -11,8 +11,10 @@ import dev.hindsight.bench.workload.HostileSchema.Family;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -35,6 +37,7 @@ final class HostileShapes {
   private final SplittableRandom random;
   private final Draft draft = new Draft();
   private final List<Node> nodes = new ArrayList<>();
+  private final Set<List<Integer>> detailed = new HashSet<>();
 
   private HostileShapes(HostileSchema data, SplittableRandom random) {
     this.data = data;
@@ -112,7 +115,7 @@ final class HostileShapes {
   private void flip(Family family, int index) {
     Node patient = patient(family);
     grade(follow(patient, data.noted.get(index).forward()), 0, 1);
-    grade(follow(patient, family.usual().forward()), 0, 1);
+    grade(follow(patient, family.usual().forward()), 3, 8);
   }
 
   private Node patient(Family family) {
@@ -135,6 +138,9 @@ final class HostileShapes {
   private void detail(Node node) {
     String name = List.of("rdfs:label", "v:score", "dct:modified").get(random.nextInt(3));
     Attribute attribute = attribute(node, name);
+    if (!detailed.add(List.of(node.slot(), attribute.id()))) {
+      return;
+    }
     List<Triple> group = draft.core;
     if (attribute.coverage() < 1 || random.nextInt(4) == 0) {
       group = new ArrayList<>();
