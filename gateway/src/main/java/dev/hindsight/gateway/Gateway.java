@@ -79,6 +79,7 @@ public final class Gateway implements AutoCloseable {
         new Backend(
             ledger,
             results,
+            learner::predictedMicros,
             writer,
             new Tokens(ledger, settings.rootTokenHash()),
             admission,

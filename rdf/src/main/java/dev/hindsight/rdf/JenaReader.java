@@ -7,6 +7,10 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
+import jakarta.json.Json;
+import jakarta.json.stream.JsonParser;
+import jakarta.json.stream.JsonParsingException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -62,8 +66,8 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
     try {
       RDFParserRegistry.getFactory(language)
           .create(language, new Profile(context))
-          .read(new CheckedInput(input), document.base(), language.getContentType(), this, context);
-    } catch (RuntimeException other) {
+          .read(checked(input), document.base(), language.getContentType(), this, context);
+    } catch (IOException | RuntimeException other) {
       fail(ErrorCode.BAD_DATA, statementLine, 0, String.valueOf(other.getMessage()));
     } catch (StackOverflowError _) {
       fail(ErrorCode.LIMIT_EXCEEDED, statementLine, 0, "the document is nested too deeply");
@@ -71,6 +75,29 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  private InputStream checked(InputStream input) throws IOException {
+    InputStream text = new CheckedInput(input);
+    if (document.syntax() != Syntax.JSON_LD) {
+      return text;
+    }
+    // The JSON-LD library would ignore whatever follows the first value.
+    byte[] whole = text.readAllBytes();
+    try (JsonParser json = Json.createParser(new ByteArrayInputStream(whole))) {
+      while (json.hasNext()) {
+        JsonParser.Event event = json.next();
+        if ((event == JsonParser.Event.VALUE_STRING || event == JsonParser.Event.KEY_NAME)
+            && json.getString()
+                .codePoints()
+                .anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+          fatal("an escape names no Unicode character", json.getLocation().getLineNumber(), 0);
+        }
+      }
+    } catch (JsonParsingException bad) {
+      fatal(String.valueOf(bad.getMessage()), bad.getLocation().getLineNumber(), 0);
+    }
+    return new ByteArrayInputStream(whole);
   }
 
   private JsonLdOptions jsonLdOptions() {
@@ -158,7 +185,8 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
           PrefixMapFactory.create(),
           context,
           false,
-          false);
+          // Otherwise a file that is cut short inside its last term would load.
+          /* strictMode= */ true);
     }
 
     @Override

@@ -122,6 +122,19 @@ class RdfReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"N_TRIPLES", "TURTLE", "TRIG"})
+  void aFileCutInsideItsLastStatementIsRefused(Syntax syntax) {
+    assertTrue(failure(TRIPLE + "<urn:a> <urn:p> \"x\"@e", syntax).startsWith("drugs, line 2"));
+  }
+
+  @Test
+  void jsonThatWouldBeMisreadIsRefused() {
+    String one = oneTriple(Syntax.JSON_LD);
+    assertTrue(failure(one + one, Syntax.JSON_LD).startsWith("drugs, line 3"));
+    assertTrue(failure(one.replace("é", "\\ud800"), Syntax.JSON_LD).startsWith("drugs, line 2"));
+  }
+
   @Test
   void fileNamesGiveTheSyntaxInAnyCase() {
     assertEquals(Syntax.N_TRIPLES, Syntax.ofFile("DRUGS.NT.GZ"));

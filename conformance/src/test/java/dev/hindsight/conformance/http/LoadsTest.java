@@ -107,7 +107,7 @@ class LoadsTest extends OnSmallCluster {
   void newGraphsOfAQuadFileLiveInItsStoreAndTheExportHasThemAll() {
     String quad = "<urn:x> <urn:p> <urn:y> <urn:of-b> .\n";
     client.send("POST", "/load?store=b", "application/n-quads", quad).ok();
-    assertEquals(quad, client.get("/data?all").ok().body());
+    assertEquals(quad, client.get("/data").ok().body());
     assertEquals(
         "409 CONFLICT",
         client.send("POST", "/load?store=a&graph=urn:of-b", TURTLE, numbered(1)).problem());
@@ -115,7 +115,7 @@ class LoadsTest extends OnSmallCluster {
 
   @Test
   void theGraphStoreProtocolCreatesReplacesAndDeletes() {
-    for (String graph : List.of("/data?graph=urn:g", "/data/drugs/1")) {
+    for (String graph : List.of("/data?graph=urn:g", "/sparql?graph=urn:g",  "/data/drugs/1")) {
       assertEquals(404, client.send("HEAD", graph).status());
       assertEquals(201, client.send("PUT", graph, TURTLE, numbered(3000)).status());
       assertEquals(400, client.send("PUT", graph, TURTLE, "oops").status());

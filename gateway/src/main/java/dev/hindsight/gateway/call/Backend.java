@@ -5,8 +5,10 @@ import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import java.util.concurrent.Executor;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The parts that requests work with.
@@ -17,6 +19,7 @@ import java.util.concurrent.Executor;
 public record Backend(
     LedgerClient ledger,
     QueryRunner runner,
+    ToDoubleFunction<Query> predictedMicros,
     Writer writer,
     Tokens tokens,
     Admission admission,

@@ -52,6 +52,7 @@ public final class Call implements AutoCloseable {
   private @Nullable Deadline deadline;
   private Lane.@Nullable Ticket ticket;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private boolean heavy;
   private volatile String text = "";
   private volatile String shape = "";
   private volatile boolean waiting;
@@ -116,11 +117,15 @@ public final class Call implements AutoCloseable {
     return requireNonNull(deadline);
   }
 
-  /** Waits for a place in a lane, having left the last one. */
-  public void moveTo(Admission.Kind kind) {
-    moveTo(backend.admission().lane(kind, exchange.loop()));
+  /** Moves to the lane of heavy queries if this one is predicted to belong there. */
+  public void weigh(Query query) {
+    if (!heavy && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
+      heavy = true;
+      moveTo(backend.admission().lane(Admission.Kind.HEAVY, exchange.loop()));
+    }
   }
 
+  /** Waits for a place in a lane, having left the last one. */
   public void moveTo(Lane lane) {
     leaveLane();
     ticket = lane.enter(client);

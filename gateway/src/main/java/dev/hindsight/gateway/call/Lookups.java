@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.Nodes;
@@ -44,7 +45,9 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   }
 
   public void run(ParsedQuery query, Dataset dataset, ResultSink sink) {
-    call.backend().runner().run(call.query(query, dataset, transaction), sink);
+    Query runnable = call.query(query, dataset, transaction);
+    call.weigh(runnable);
+    call.backend().runner().run(runnable, sink);
   }
 
   public static ParsedQuery allTriples() {

@@ -10,12 +10,14 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.Upload;
+import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
@@ -35,6 +37,18 @@ final class GraphRoutes {
     Commits commits = beginUpload(call);
     Term graph = Objects.requireNonNullElse(graphOf(call), commits.store().graph());
     exchange.response().json(200, Upload.run(call, commits, graph, false, null));
+  }
+
+  /**
+   * Whether a request to {@code /sparql} is of this protocol, from a client that knows one address.
+   */
+  static boolean claims(Exchange exchange) {
+    Parameters given = exchange.parameters();
+    return (given.one("graph") != null || given.one("default") != null)
+        && given.one("query") == null
+        && given.one("update") == null
+        && !exchange.mediaType().equals(Exchange.FORM)
+        && !exchange.mediaType().startsWith("application/sparql-");
   }
 
   static void data(Call call) {
@@ -91,10 +105,10 @@ final class GraphRoutes {
 
   private static void read(Call call) {
     Exchange exchange = call.exchange();
-    boolean all = call.parameters().one("all") != null;
+
     call.enter(Admission.Kind.LIGHT, description(call), Upload.USUAL_TIMEOUT_MILLIS);
     exchange.response().header(Call.VERSION, call.catalog().version());
-    Term graph = all ? null : requiredGraph(call);
+    Term graph = graphOf(call);
     if (graph != null) {
       requireExisting(call, graph);
     }
@@ -103,7 +117,7 @@ final class GraphRoutes {
             ? new QuadAnswer(exchange)
             : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
     if (exchange.method().equals("GET")) {
-      call.moveTo(Admission.Kind.HEAVY);
+
       new Lookups(call, null)
           .run(
               graph == null ? Lookups.allQuads() : Lookups.allTriples(),
@@ -132,7 +146,10 @@ final class GraphRoutes {
     boolean replacing = exchange.method().equals("PUT");
     Commits commits = beginUpload(call);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
-    if (graph == null) {
+    Syntax syntax = Syntax.named(exchange.mediaType());
+    if (graph == null && (syntax == Syntax.N_QUADS || syntax == Syntax.TRIG)) {
+      graph = commits.store().graph();
+    } else if (graph == null) {
       graph = TermRules.iri(exchange.origin() + "/data/" + UUID.randomUUID());
       exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
     }

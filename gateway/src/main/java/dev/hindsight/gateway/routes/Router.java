@@ -37,6 +37,9 @@ public final class Router implements Consumer<Exchange> {
     Route route = Route.of(exchange.path());
     try {
       origins.checkHost(exchange);
+      if (route == Route.SPARQL && GraphRoutes.claims(exchange)) {
+        route = Route.DATA;
+      }
       if (route != Route.CONSOLE) {
         origins.checkOrigin(exchange);
       }

@@ -98,8 +98,8 @@ record SparqlRoutes(Learner learner) {
         .header(Call.VERSION, query.catalog().version())
         .header(SHAPE, parsed.shape().id());
     boolean runs = !explaining || call.parameters().flag("analyze");
-    if (runs && learner.predictedMicros(query) > Admission.HEAVY_MICROS) {
-      call.moveTo(Admission.Kind.HEAVY);
+    if (runs) {
+      call.weigh(query);
     }
     if (explaining) {
       exchange.response().json(200, learner.explain(query, runs));

@@ -10,11 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import org.apache.jena.query.QueryException;
-import org.apache.jena.query.QueryParseException;
-import org.apache.jena.query.Syntax;
 import org.apache.jena.update.Update;
-import org.apache.jena.update.UpdateFactory;
 
 /** Runs a SPARQL update as one serializable write. */
 public final class Updates {
@@ -65,18 +61,7 @@ public final class Updates {
     if (plain.isPresent()) {
       return run -> plain.get().forEach(run::apply);
     }
-    try {
-      List<Update> operations =
-          UpdateFactory.create(text, Queries.DEFAULT_BASE, Syntax.syntaxSPARQL_11).getOperations();
-      return run -> operations.forEach(run::apply);
-    } catch (QueryParseException bad) {
-      if (bad.getCause() instanceof StackOverflowError) {
-        throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the update is nested too deeply");
-      }
-      throw new HindsightException(
-          ErrorCode.QUERY_SYNTAX, String.valueOf(bad.getMessage()).lines().findFirst().orElse(""));
-    } catch (QueryException bad) {
-      throw new HindsightException(ErrorCode.QUERY_SYNTAX, String.valueOf(bad.getMessage()));
-    }
+    List<Update> operations = Queries.parseUpdate(text).getOperations();
+    return run -> operations.forEach(run::apply);
   }
 }
