@@ -94,6 +94,7 @@ public final class Gateway implements AutoCloseable {
             readiness,
             () -> {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
+              all.putAll(engine.metrics());
               all.put("hindsight_result_cache_hits_total", results.hits());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               return all;

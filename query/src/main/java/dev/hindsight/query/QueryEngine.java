@@ -31,6 +31,7 @@ public final class QueryEngine {
   }
 
   private final Federation federation;
+  private final WorkTotals totals = new WorkTotals();
 
   public QueryEngine(Network network, Endpoints endpoints) {
     this(network, endpoints, Limits.DEFAULT);
@@ -50,6 +51,11 @@ public final class QueryEngine {
   /** The key filters that history has called for. They stay unused until they hear of commits. */
   public KeyFilters keyFilters() {
     return federation.filters();
+  }
+
+  /** The work of all runs so far, by metric name. */
+  public Map<String, Number> metrics() {
+    return totals.metrics();
   }
 
   /** Runs a plan, and gives up once it has done {@code budgetMicros} of {@link Work}. */
@@ -84,7 +90,9 @@ public final class QueryEngine {
               new QueryRun.Budget(budgetMicros, overrun),
               sink,
               attempt > 1)) {
-        return run.execute(compiled, plan.outputs());
+        RunStats stats = run.execute(compiled, plan.outputs());
+        totals.add(stats);
+        return stats;
       } catch (ShardCall.CutShort failure) {
         if (attempt == MAX_ATTEMPTS || !sink.reset()) {
           throw failure;
