@@ -112,7 +112,7 @@ final class Delivery<T> {
   private void note(HindsightException failure) {
     lastFailure = failure.getMessage();
     switch (failure.code()) {
-      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN -> maybeTaken = true;
+      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN, INTERNAL -> maybeTaken = true;
       case NOT_READY -> {}
       default -> throw failure;
     }

@@ -63,7 +63,8 @@ final class RaftReceiver implements AutoCloseable {
             install(InstallSnapshotRequestProto.parseFrom(in.bytes())).toByteArray();
         default -> throw Decoder.malformed(kind + " is not for Raft");
       };
-    } catch (IOException failure) {
+    } catch (IOException | IllegalStateException failure) {
+// Ratis throws the second kind while it is closing.
       throw notReady(failure.toString());
     }
   }
