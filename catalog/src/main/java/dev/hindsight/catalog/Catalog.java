@@ -113,6 +113,11 @@ public final class Catalog {
     };
   }
 
+  /** This version with a later layout of the same cluster, whose changes have been lost. */
+  public Catalog relaid(Layout later) {
+    return relaid(version, later);
+  }
+
   /** Skips to a later version, in which the given shards have the given last commits. */
   public Catalog skippedTo(long laterVersion, Map<Integer, Long> lastCommitByShard) {
     long[] newLastCommits = lastCommits.clone();

@@ -37,13 +37,16 @@ final class Codec {
       }
       case Command.Tick _ -> out.number(5);
       case Command.Open(Layout layout) -> layout.encode(out.number(6));
-      case Command.Restore(long nonce, List<Command.Tail> tails, CommitRecord contents) -> {
-        out.number(7)
-            .fixed(nonce)
-            .list(
-                tails,
-                (_, tail) ->
-                    out.number(tail.shard()).number(tail.base()).list(tail.links(), Codec::link));
+      case Command.Restore(
+              long nonce,
+              Layout layout,
+              List<Command.Tail> tails,
+              CommitRecord contents) -> {
+        layout.encode(out.number(7).fixed(nonce));
+        out.list(
+            tails,
+            (_, tail) ->
+                out.number(tail.shard()).number(tail.base()).list(tail.links(), Codec::link));
         contents.encode(out);
       }
       case Command.Recall(String key) -> out.number(8).string(key);
@@ -70,6 +73,7 @@ final class Codec {
       case 7 ->
           new Command.Restore(
               in.fixed(),
+              Layout.decode(in),
               in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
               CommitRecord.decode(in));
       case 8 -> new Command.Recall(in.string());

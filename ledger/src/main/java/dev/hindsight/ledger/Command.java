@@ -86,9 +86,11 @@ public sealed interface Command {
    * Goes on after commits may have been lost. See {@link LedgerAdmin}.
    *
    * @param nonce random, so that it takes effect once
+   * @param layout the newest that any replica knows; taken if it is newer than the ledger's
    * @param contents a superset of the graphs, predicates and namespaces that lost commits added
    */
-  record Restore(long nonce, List<Tail> tails, CommitRecord contents) implements Command {}
+  record Restore(long nonce, Layout layout, List<Tail> tails, CommitRecord contents)
+      implements Command {}
 
   /** The end of a shard's history as its replicas know it: a version applied, then more commits. */
   record Tail(int shard, long base, List<ShardCommits.Link> links) {}

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -62,10 +63,11 @@ public final class LedgerAdmin {
   /**
    * Resumes from the best surviving log, or from none, plus every commit that some replica applied.
    *
+   * @param layout the newest that any replica knows
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
    *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
    */
-  public void rebuild(List<ReplicaReport> replicas, CommitRecordBuilder contents) {
+  public void rebuild(Layout layout, List<ReplicaReport> replicas, CommitRecordBuilder contents) {
     List<MemberStatus> before = statuses();
     if (before.size() < members.majority()) {
       throw new HindsightException(
@@ -85,6 +87,7 @@ public final class LedgerAdmin {
     Command restore =
         new Command.Restore(
             ThreadLocalRandom.current().nextLong() | 1,
+            layout,
             tails(replicas),
             contents.build(new WriteId(0, 0, 0)));
     byte[] request =
@@ -106,6 +109,11 @@ public final class LedgerAdmin {
             + now.stream()
                 .map(status -> status.name() + " is " + status.state())
                 .collect(Collectors.joining("; ")));
+  }
+
+  /** As above, with the layout that the ledger has. */
+  public void rebuild(List<ReplicaReport> replicas, CommitRecordBuilder contents) {
+    rebuild(Layout.EMPTY, replicas, contents);
   }
 
   private boolean isWorking(List<MemberStatus> statuses) {

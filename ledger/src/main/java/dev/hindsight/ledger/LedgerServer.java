@@ -93,7 +93,7 @@ public final class LedgerServer implements AutoCloseable {
   /** Whether it votes and answers now. */
   public boolean isReady() {
     Member current = member;
-    return current != null && current.isTrusted();
+    return current != null && current.isReady();
   }
 
   /** "leader", "follower", "starting", "without a leader", or what it is waiting for. */

@@ -54,6 +54,12 @@ public final class LedgerState {
     return settled.floor();
   }
 
+  /** Whether replicas have shown that it has lost commits, as when all its members were wiped. */
+  public boolean hasLostCommits() {
+    return catalog.layout().shards().stream()
+        .anyMatch(shard -> histories.get(shard.id()).isBehind(shard));
+  }
+
   public ShardCommits commits(int shard, long afterVersion) {
     if (!exists(shard)) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard " + shard);
@@ -110,7 +116,7 @@ public final class LedgerState {
     if (commit.homeless().stream().anyMatch(graph -> catalog.home(graph) >= 0)) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
-    if (!isWellFormed(record) || commit.epoch() > catalog.layout().epoch()) {
+    if (!isWellFormed(record, catalog.layout()) || commit.epoch() > catalog.layout().epoch()) {
       return invalid("the commit names a shard, store or epoch that does not exist");
     }
     List<List<Long>> holders = new ArrayList<>();
@@ -162,15 +168,15 @@ public final class LedgerState {
     return incarnations;
   }
 
-  private boolean isWellFormed(CommitRecord record) {
+  private static boolean isWellFormed(CommitRecord record, Layout layout) {
     int before = -1;
     for (int shard : record.shards()) {
-      if (shard <= before || !exists(shard)) {
+      if (shard <= before || shard >= layout.shards().size()) {
         return false;
       }
       before = shard;
     }
-    int stores = catalog.layout().stores().size();
+    int stores = layout.stores().size();
     return record.graphs().stream().allMatch(home -> home.store() < stores)
         && record.effects().stream().allMatch(effect -> effect.store() < stores);
   }
@@ -240,6 +246,7 @@ public final class LedgerState {
       return superseded(replica.node());
     }
     if (version > catalog.version()) {
+      histories.get(replica.shard()).ahead().add(replica.node());
       return invalid(
           replica.node() + " has applied version " + version + ", which the ledger lacks");
     }
@@ -253,17 +260,20 @@ public final class LedgerState {
     if (restore.nonce() == lastRestoreNonce) {
       return DONE;
     }
-    if (!isWellFormed(restore.contents())
+    Layout layout =
+        restore.layout().epoch() > catalog.layout().epoch() ? restore.layout() : catalog.layout();
+    if (!isWellFormed(restore.contents(), layout)
+        || layout.shards().size() < histories.size()
         || restore.contents().shards().length > 0
-        || !restore.tails().stream().allMatch(tail -> exists(tail.shard()))) {
+        || restore.tails().stream().anyMatch(tail -> tail.shard() >= layout.shards().size())) {
       return invalid("the replicas name a shard or store that the ledger lacks");
     }
-    Catalog widened;
     try {
-      widened = catalog.apply(restore.contents());
+      catalog = catalog.relaid(layout).apply(restore.contents());
     } catch (HindsightException conflict) {
       return invalid(conflict.getMessage());
     }
+    followLayout();
     Map<Integer, Long> lastCommits = new HashMap<>();
     for (Command.Tail tail : restore.tails()) {
       ShardHistory history = histories.get(tail.shard());
@@ -271,8 +281,9 @@ public final class LedgerState {
       history.keepOnly(List.of());
       lastCommits.put(tail.shard(), history.lastCommit());
     }
-    long highest = lastCommits.values().stream().reduce(catalog.version(), Math::max);
-    catalog = widened.skippedTo(highest + RESTORE_GAP, lastCommits);
+    long highest =
+        histories.stream().map(ShardHistory::lastCommit).reduce(catalog.version() - 1, Math::max);
+    catalog = catalog.skippedTo(highest + RESTORE_GAP, lastCommits);
     // Incarnations rise far more slowly than versions skip, even if every member was lost.
     lastIncarnation = Math.max(lastIncarnation + RESTORE_GAP, catalog.version());
     lastRestoreNonce = restore.nonce();
@@ -297,12 +308,18 @@ public final class LedgerState {
     return new Refused(Reason.STALE_HOLDERS, "this incarnation of " + node + " is over");
   }
 
+  /** The encoding runs to the end of its input, so nothing may follow it. */
   public void encode(Encoder out) {
     catalog.encode(out);
     histories.forEach(history -> history.encode(out));
     settled.encode(out);
     recent.encode(out);
     out.number(lastIncarnation).fixed(lastRestoreNonce);
+    for (int shard = 0; shard < histories.size(); shard++) {
+      for (String node : histories.get(shard).ahead()) {
+        out.number(shard).string(node);
+      }
+    }
   }
 
   public static LedgerState decode(Decoder in) {
@@ -313,6 +330,9 @@ public final class LedgerState {
     state.recent = RecentWrites.decode(in);
     state.lastIncarnation = in.number();
     state.lastRestoreNonce = in.fixed();
+    while (in.hasMore()) {
+      state.histories.get(in.below(state.histories.size())).ahead().add(in.string());
+    }
     return state;
   }
 }

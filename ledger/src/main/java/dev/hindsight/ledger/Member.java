@@ -63,6 +63,7 @@ final class Member implements AutoCloseable {
   private volatile boolean damaged;
   private volatile boolean trusted;
   private volatile boolean cutOff;
+  private volatile boolean lostCommits;
   private volatile @Nullable String refusal;
   private @Nullable CompletableFuture<Receipt> barrier;
   private long tickedNanos = System.nanoTime();
@@ -121,7 +122,7 @@ final class Member implements AutoCloseable {
 
   CompletableFuture<byte[]> handle(Request kind, Decoder in, byte[] request) {
     return switch (kind) {
-      case READ -> answering(true).read(in);
+      case READ -> answering(!lostCommits).read(in);
       case COMMITS -> answering(!cutOff).commits(in);
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {
@@ -134,8 +135,8 @@ final class Member implements AutoCloseable {
     };
   }
 
-  private ReadService answering(boolean inTouch) {
-    if (!trusted || !inTouch) {
+  private ReadService answering(boolean able) {
+    if (!trusted || !able) {
       throw notReady("is " + state());
     }
     return reads;
@@ -168,12 +169,19 @@ final class Member implements AutoCloseable {
     return trusted;
   }
 
+  boolean isReady() {
+    return trusted && !lostCommits;
+  }
+
   String state() {
     if (refusal != null) {
       return LedgerAdmin.NOT_RESTORED + refusal;
     }
     if (!trusted) {
       return "waiting for " + gate.waitingFor();
+    }
+    if (lostCommits) {
+      return "waiting for a rebuild: replicas hold commits that the ledger has lost";
     }
     return cutOff ? "without a leader" : raft.getInfo().isLeader() ? "leader" : "follower";
   }
@@ -208,6 +216,7 @@ final class Member implements AutoCloseable {
         damaged = false;
         gate.trust();
         ledNanos = System.nanoTime();
+        tend();
         trusted = true;
         LOG.info("The ledger member has caught up to version {}", machine.catalog().version());
         return;
@@ -243,6 +252,7 @@ final class Member implements AutoCloseable {
       ledNanos = nowNanos;
     }
     cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;
+    lostCommits = machine.read(LedgerState::hasLostCommits);
     if (nowNanos - tickedNanos > TICK_NANOS
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {

@@ -64,7 +64,7 @@ final class RaftReceiver implements AutoCloseable {
         default -> throw Decoder.malformed(kind + " is not for Raft");
       };
     } catch (IOException | IllegalStateException failure) {
-// Ratis throws the second kind while it is closing.
+      // Ratis throws the second kind while it is closing.
       throw notReady(failure.toString());
     }
   }

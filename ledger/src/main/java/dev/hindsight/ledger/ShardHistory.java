@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** One shard's untruncated commits, and which of its replicas hold them. */
@@ -31,6 +33,7 @@ final class ShardHistory {
 
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final Map<String, Life> lives = new TreeMap<>();
+  private final Set<String> ahead = new TreeSet<>();
   private long truncatedThrough;
 
   ShardHistory(long truncatedThrough) {
@@ -95,11 +98,13 @@ final class ShardHistory {
 
   void keepOnly(List<String> nodes) {
     lives.keySet().retainAll(nodes);
+    ahead.retainAll(nodes);
   }
 
   void applied(Shard shard, String node, long version) {
     Life old = life(node);
     lives.put(node, new Life(old.incarnation, Math.max(old.applied, version), old.nonces));
+    ahead.remove(node);
     long[] byVoters =
         shard.voters().stream().mapToLong(voter -> life(voter).applied).sorted().toArray();
     long byMajority = byVoters[byVoters.length - shard.majority()];
@@ -109,6 +114,16 @@ final class ShardHistory {
             <= (commits.size() > KEPT_FOR_STRAGGLERS ? byMajority : byAll)) {
       truncatedThrough = commits.removeFirst().link.version();
     }
+  }
+
+  /** The replicas that last reported a commit which the ledger lacks. */
+  Set<String> ahead() {
+    return ahead;
+  }
+
+  /** Whether a majority is ahead, so that it is the ledger that is wrong and not one folder. */
+  boolean isBehind(Shard shard) {
+    return shard.voters().stream().filter(ahead::contains).count() >= shard.majority();
   }
 
   /** Whether every commit would outlive the loss of any minority of these voters. */

@@ -229,8 +229,24 @@ class LedgerFaultsTest {
     assertEquals(2 * TestLedger.ENTRIES_PER_SNAPSHOT, ledger.read().settings().size());
   }
 
+  @Test
+  void aLedgerThatLostEverythingStopsAnsweringOnceReplicasSaySo() {
+    ledger = new TestLedger(root, 3);
+    List<Command.Holder> holders =
+        Writes.incarnateAll(command -> ledger.client.submit(command).join(), 0);
+    ledger.client.submit(new Command.Applied(holders.get(0), 500)).join();
+    ledger.write(1);
+    ledger.client.submit(new Command.Applied(holders.get(1), 500)).join();
+    ledger.names.forEach(name -> ledger.awaitState(name, "a rebuild"));
+    assertUnreachable();
+
+    rebuild(0);
+    assertEquals(500, ledger.read().lastCommit(0));
+  }
+
   private void rebuild(int shard) {
     ledger.admin.rebuild(
+        Writes.LAYOUT,
         List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of())),
         CommitRecord.builder());
   }

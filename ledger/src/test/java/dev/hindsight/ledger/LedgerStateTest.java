@@ -15,6 +15,7 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -267,6 +268,7 @@ class LedgerStateTest {
     Command restore =
         new Command.Restore(
             1,
+            LAYOUT.with(new LayoutChange.AddStore("added", List.of(Writes.REPLICAS))),
             tails,
             CommitRecord.builder()
                 .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
@@ -276,6 +278,7 @@ class LedgerStateTest {
 
     assertEquals(7 + LedgerState.RESTORE_GAP, version());
     assertEquals(7, state.catalog().lastCommit(0));
+    assertEquals(2, state.catalog().home(new Store(2, "added").graph()));
     assertEquals(List.of(new Link(7, 0, lost)), state.commits(1, 0).links());
     assertTrue(state.commits(1, 0).isOrphan(orphan));
     assertEquals(0b10, state.catalog().summary().stores(iri("p")));
