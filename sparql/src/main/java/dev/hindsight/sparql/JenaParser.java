@@ -36,6 +36,10 @@ final class JenaParser extends SPARQLParser11 {
 
   static {
     JenaSystem.init();
+    // NodeValue and its subclasses initialise each other, so two first parses could deadlock.
+    parse(
+        "SELECT (COUNT(*) AS ?n) { ?s a/!a* [] FILTER(?s IN (1, 1.0, 1e0, true, '', ''@en, <s>)) }",
+        Queries.DEFAULT_BASE);
   }
 
   private JenaParser(String text) {

@@ -70,7 +70,7 @@ final class Patterns {
       case ElementGroup group -> {
         Expressions filters = new Expressions(names);
         List<Expression> conditions = conditions(group, filters);
-        yield filters.filter(unfiltered(group), conditions);
+        yield filters.filter(seeded(group, conditions), conditions);
       }
       case ElementPathBlock block ->
           join(block.getPattern().getList().stream().map(paths::translate).toList());
@@ -98,6 +98,10 @@ final class Patterns {
       }
     }
     return conditions;
+  }
+
+  private Algebra seeded(ElementGroup group, List<Expression> conditions) {
+    return new FilterSeeds(names).seed(unfiltered(group), conditions);
   }
 
   private Algebra unfiltered(ElementGroup group) {
@@ -131,7 +135,7 @@ final class Patterns {
     }
     Expressions filters = new Expressions(names);
     List<Expression> conditions = conditions(group, filters);
-    return new Algebra.LeftJoin(left, filters.prepare(unfiltered(group)), conditions);
+    return new Algebra.LeftJoin(left, filters.prepare(seeded(group, conditions)), conditions);
   }
 
   /**

@@ -61,12 +61,19 @@ record Skeleton(String text, Lexer lexer, String outline, List<Hole> holes) {
     return text.substring(holes.get(index).start, holes.get(index).end);
   }
 
-  /** A constant that is legal wherever the hole's token is, and that stands for this hole alone. */
-  Term marker(int index) {
+  /**
+   * A constant that is legal wherever the hole's token is, and that stands for this hole alone.
+   *
+   * @param typed whether to stand for a quoted literal that has other spellings, such as a date
+   */
+  Term marker(int index, boolean typed) {
     long number = NONCE * 2 * MAX_HOLES + index;
     return switch (holes.get(index).token) {
       case IRI -> Term.iri("http://hindsight.invalid/" + number);
-      case LITERAL -> Term.string(Long.toString(number));
+      case LITERAL ->
+          typed
+              ? Term.typed(Long.toString(number), "urn:hindsight:marker")
+              : Term.string(Long.toString(number));
       case NUMBER -> Term.integer(number);
       default -> Term.integer(-number);
     };
@@ -87,8 +94,7 @@ record Skeleton(String text, Lexer lexer, String outline, List<Hole> holes) {
     return result.append(text, copied, text.length()).toString();
   }
 
-  String writtenMarker(int index) {
-    Term marker = marker(index);
+  static String written(Term marker) {
     return marker.kind() == TermKind.INTEGER ? marker.text() : marker.toString();
   }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The first finds which holes of the query's {@link Skeleton} are open, that is, become
  * parameters. It is learned by parsing the skeleton with a different marker in every hole. The
  * second finds the {@link Stencil} for the text of the other holes (predicates, limits) and for the
- * pattern of equalities among the open ones. It is learned by parsing with markers in the open
- * holes alone. The parser thus decides every role, and this class knows no grammar.
+ * kinds of the open ones and the equalities among them. It is learned by parsing with markers in
+ * the open holes alone. The parser thus decides every role, and this class knows no grammar.
  */
 final class StencilCache {
   private static final int MAX_WEIGHT_BYTES = 16 << 20;
@@ -71,7 +71,7 @@ final class StencilCache {
         }
         terms[hole] = term;
         firstEqual[hole] = Objects.requireNonNullElse(seen.putIfAbsent(term, hole), hole);
-        fixed.append(firstEqual[hole]);
+        fixed.append(firstEqual[hole]).append(FilterSeeds.equalsOnlyItself(term) ? '=' : '~');
       } else {
         fixed.append(skeleton.written(hole));
       }
@@ -83,7 +83,7 @@ final class StencilCache {
     Variant variant = new Variant(known.outline, fixed.toString());
     Stencil stencil = stencils.getIfPresent(variant);
     if (stencil == null) {
-      stencil = learnStencil(skeleton, base, known.open, firstEqual);
+      stencil = learnStencil(skeleton, base, terms, firstEqual);
       if (stencil == null) {
         return null;
       }
@@ -93,30 +93,36 @@ final class StencilCache {
   }
 
   private static Roles learnRoles(Skeleton skeleton, String base) {
-    Query query = JenaParser.parse(skeleton.filled(skeleton::writtenMarker), base);
+    Query query =
+        JenaParser.parse(
+            skeleton.filled(hole -> Skeleton.written(skeleton.marker(hole, false))), base);
     Set<Term> replaceable = Stencil.replaceable(Translator.translate(query));
     BitSet open = new BitSet();
     for (int hole = 0; hole < skeleton.holes().size(); hole++) {
-      open.set(hole, replaceable.contains(skeleton.marker(hole)));
+      open.set(hole, replaceable.contains(skeleton.marker(hole, false)));
     }
     return new Roles(
         skeleton.outline(), open, Map.copyOf(query.getPrefixMapping().getNsPrefixMap()));
   }
 
   private static @Nullable Stencil learnStencil(
-      Skeleton skeleton, String base, BitSet open, int[] firstEqual) {
+      Skeleton skeleton, String base, Term[] terms, int[] firstEqual) {
     Map<Term, Integer> holeOfMarker = new HashMap<>();
-    for (int hole : open.stream().toArray()) {
+    String[] tokens = new String[terms.length];
+    for (int hole = 0; hole < terms.length; hole++) {
+      if (terms[hole] == null) {
+        tokens[hole] = skeleton.written(hole);
+        continue;
+      }
       // Equal constants share a marker, which must be the same kind of token at each place.
       if (skeleton.holes().get(hole).token() != skeleton.holes().get(firstEqual[hole]).token()) {
         return null;
       }
-      holeOfMarker.put(skeleton.marker(firstEqual[hole]), firstEqual[hole]);
+      Term marker = skeleton.marker(firstEqual[hole], !FilterSeeds.equalsOnlyItself(terms[hole]));
+      holeOfMarker.put(marker, firstEqual[hole]);
+      tokens[hole] = Skeleton.written(marker);
     }
-    String marked =
-        skeleton.filled(
-            hole ->
-                open.get(hole) ? skeleton.writtenMarker(firstEqual[hole]) : skeleton.written(hole));
+    String marked = skeleton.filled(hole -> tokens[hole]);
     return new Stencil(Queries.parseInFull(marked, base), holeOfMarker);
   }
 }

@@ -19,8 +19,9 @@ import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.Var;
 
 /**
- * From Jena's syntax tree to a parsed query. It only ever compares a lifted constant with others
- * for equality, which is what lets {@link Stencil} reuse its result for other constants.
+ * From Jena's syntax tree to a parsed query. Of a lifted constant it asks only which others it
+ * equals, and {@link FilterSeeds#equalsOnlyItself}. That is what lets {@link Stencil} reuse its
+ * result for other constants.
  */
 final class Translator {
   private final List<Var> outputs = new ArrayList<>();

@@ -101,6 +101,7 @@ class FastPathFuzzTest {
     "ASK { FILTER(REGEX(?x, %c, %c) && %i(%c) && REPLACE(?x, %c, %c) IN (%c, IRI(%c))) }",
     "CONSTRUCT { %c %i %c, [] } { VALUES (?a ?b) { (%c UNDEF) (%c %c) } }",
     "CONSTRUCT WHERE { %i %i %c }",
+    "ASK { ?s ?p ?o FILTER(?o = %c) FILTER(?s IN (%c, %c) || sameTerm(%c, ?s)) }",
     "DESCRIBE %i %i ?x { ?x a %c. }",
     "SELECT * { SERVICE %i { ?s ?p %c } ?s ?p %c BIND(-%c*%c AS ?v) }",
     "SELECT*{?s%i%c.?s a%c;%i%c,%c}"

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -84,6 +85,34 @@ class QueriesTest {
                 ?v1 <urn:x:q> ?v0""",
         ShapeText.render(query.shape()));
     assertArrayEquals(new Term[] {Term.iri("urn:x:a"), Term.integer(3)}, query.parameters());
+  }
+
+  @Test
+  void aFilterSeedsALookUpOnlyWhereEqualityIsIdentity() {
+    assertSameShape(
+        "ASK { ?x :p ?y OPTIONAL { ?x :q ?z } FILTER(?y IN (:a, 'b', :a)) }",
+        "ASK { ?x :p ?y OPTIONAL { ?x :q ?z } FILTER(?y IN ('c'@en, :d, 'c'@en)) }");
+    Map.of(
+            "?y IN (:a, 'b', :a)",
+            true,
+            ":a = ?y || sameTerm(?y, 7)",
+            true,
+            "?y = 'b'",
+            true,
+            "?y = true",
+            false,
+            "?y = 7",
+            false,
+            "?z = :a",
+            false,
+            "?y = :a || ?x = :a",
+            false)
+        .forEach(
+            (condition, seeded) -> {
+              Shape shape =
+                  parse("ASK { ?x :p ?y OPTIONAL { ?x :q ?z } FILTER(" + condition + ") }").shape();
+              assertEquals(seeded, ShapeText.render(shape).contains("values"), condition);
+            });
   }
 
   @Test
