@@ -106,9 +106,10 @@ public final class BenchCommand {
               description = "Write the hostile workload's later bulk file instead.")
           boolean bulk)
       throws IOException {
-    Graph graph = options.create().graph();
+    Workload workload = options.create();
+    Graph graph = workload.graph();
     send(
-        Slice.of(graph, bulk, 0, 1, graph.units()),
+        bulk ? workload.bulkFile() : Slice.of(graph, false, 0, 1, graph.units()),
         Loader.folder(folder),
         Runtime.getRuntime().availableProcessors());
   }
@@ -121,6 +122,11 @@ public final class BenchCommand {
       @Mixin WorkloadOptions options,
       @Parameters(paramLabel = "NAME") @Nullable List<String> names) {
     Workload workload = options.create();
+    List<String> known = workload.shapes().stream().map(Shape::name).toList();
+    if (names != null && !known.containsAll(names)) {
+      throw new IllegalArgumentException(
+          "shapes have names such as " + known.getFirst() + "; not all of these do: " + names);
+    }
     SplittableRandom random = new SplittableRandom(options.seed);
     for (Shape shape : workload.shapes()) {
       long[] row = workload.constants().draw(shape, 0.5, random);
@@ -163,6 +169,9 @@ public final class BenchCommand {
             ? new FolderTraffic(folder)
             : new ModelTraffic(options.create(), new ModelTraffic.Options(0, 0, false));
     List<Query> queries = traffic.examples(each);
+    if (queries.isEmpty()) {
+      throw new IllegalArgumentException("there is no query with an expected answer to check");
+    }
     Report report = new Report();
     var one = new Driver.Options(1, 1, false, Duration.ofMinutes(1));
     try (Driver driver = new Driver(server.endpoints(), traffic, new Processes(), one)) {
@@ -216,7 +225,13 @@ public final class BenchCommand {
       if (!report.correct()) {
         throw new IOException(
             report.wrong() > 0
-                ? report.wrong() + " answers were wrong, stale or lacked an acknowledged write"
+                ? report.wrong()
+                    + " answers were wrong, stale or lacked an acknowledged write"
+                    + report.problems.stream()
+                        .filter(it -> it.startsWith(Report.WRONG))
+                        .map(it -> "; " + it)
+                        .findFirst()
+                        .orElse("")
                 : "the acknowledged writes could not be checked");
       }
     }

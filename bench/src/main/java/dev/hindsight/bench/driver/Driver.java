@@ -182,9 +182,7 @@ public final class Driver implements AutoCloseable {
     tally.answered((System.nanoTime() - start) / 1000);
     if (query.judge(answer, bulk.since(phase)) == Query.Verdict.WRONG) {
       tally.count(Count.WRONG, 1);
-      String description = query.describe(answer);
-      report.problem(
-          "wrong answer to " + description.substring(0, Math.min(2000, description.length())));
+      report.problem(Report.WRONG + query.describe(answer));
     }
   }
 

@@ -231,7 +231,7 @@ final class Sender {
       Answer answer = JsonResults.read(body, length);
       Verdict verdict = query.judge(answer, bulk.since(sentPhase));
       if (verdict == Verdict.WRONG) {
-        report.problem("wrong answer to " + query.describe(answer));
+        report.problem(Report.WRONG + query.describe(answer));
       }
       String plan = head.headers().get(PLAN);
       boolean changed = plan != null && !baseline && query.changedPlan(plan);

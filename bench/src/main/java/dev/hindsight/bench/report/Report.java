@@ -21,6 +21,9 @@ public final class Report {
   /** The name under which the driver's own CPU time is listed. */
   public static final String DRIVER = "driver";
 
+  /** How a problem that is a wrong answer begins. */
+  public static final String WRONG = "wrong answer to ";
+
   private static final int FORMAT = 1;
   private static final int MOST_PROBLEMS = 6;
 
@@ -80,7 +83,9 @@ public final class Report {
   }
 
   public void problem(String example) {
-    if (problems.size() < MOST_PROBLEMS) {
+    // Errors come in floods, and must not crowd out the first wrong answer.
+    if (problems.size() < MOST_PROBLEMS
+        || (example.startsWith(WRONG) && problems.stream().noneMatch(it -> it.startsWith(WRONG)))) {
       problems.add(example);
     }
   }

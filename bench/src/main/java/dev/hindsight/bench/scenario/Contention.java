@@ -23,6 +23,7 @@ public final class Contention {
   public static final double HOT_SHARE = 0.8;
 
   private static final int HOT_SHAPES = 3;
+  private static final int FLUSH_SECONDS = 3;
   private static final String HOT = "hot shapes";
   private static final String OTHER = "other shapes";
 
@@ -36,25 +37,33 @@ public final class Contention {
         .forEach(shape -> groups.put(shape.name(), groups.size() < HOT_SHAPES ? HOT : OTHER));
     Map<String, Double> before = sampleCounters(driver);
     Report report = driver.run(load.grouped(groups), progress);
-    // Gateways flush a few times a second.
-    Driver.sleepUntil(System.nanoTime() + TimeUnit.SECONDS.toNanos(2));
+    Map<String, Double> grown = sampleCounters(driver);
+    before.forEach((name, value) -> grown.merge(name, -value, Double::sum));
     List<String> findings = new ArrayList<>();
     findings.add(
         "%.1f%% of %,d queries went to three shapes"
             .formatted(
                 100.0 * report.totals.get(HOT).requests() / report.queries().requests(),
                 report.queries().requests()));
-    sampleCounters(driver)
-        .forEach(
-            (name, value) ->
-                findings.add(
-                    "%s grew by %,.0f".formatted(name, value - before.getOrDefault(name, 0.0))));
+    grown.forEach((name, value) -> findings.add("%s grew by %,.0f".formatted(name, value)));
+    findings.add(
+        "produced less logged less shed: %,.0f"
+            .formatted(total(grown, "produced") - total(grown, "logged") - total(grown, "shed")));
     return new Result(
         report, new Chart("Contention: most traffic on three shapes", report), findings);
   }
 
-  /** Every metric about samples, summed over the gateways. */
+  private static double total(Map<String, Double> counters, String fate) {
+    String prefix = "hindsight_samples_" + fate + "_total";
+    return counters.entrySet().stream()
+        .filter(counter -> counter.getKey().startsWith(prefix))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Every metric about samples, summed over the gateways once they have had time to flush. */
   private static Map<String, Double> sampleCounters(Driver driver) throws IOException {
+    Driver.sleepUntil(System.nanoTime() + TimeUnit.SECONDS.toNanos(FLUSH_SECONDS));
     Map<String, Double> sums = new TreeMap<>();
     for (Endpoint gateway : driver.endpoints()) {
       for (String line : gateway.get("metrics").lines().toList()) {

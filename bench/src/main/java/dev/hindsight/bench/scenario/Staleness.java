@@ -40,11 +40,7 @@ public final class Staleness {
   public Staleness(Driver driver, Workload workload) {
     this.driver = driver;
     this.workload = workload;
-    // One slice, so one atomic write.
-    this.file = Slice.of(workload.graph(), true, 0, 1, workload.graph().units());
-    if (file.isEmpty()) {
-      throw new IllegalArgumentException("only --workload hostile has a bulk file");
-    }
+    this.file = workload.bulkFile();
   }
 
   /** Runs with so many seconds from the load to the delete, and from the delete to the end. */

@@ -76,7 +76,7 @@ public final class Query {
   /** Says in one line how a wrong answer differs. */
   public String describe(@Nullable Answer wrong) {
     Answer expected = withoutBulk != null ? withoutBulk : firstSeen;
-    return "%s: got %s, expected %s: %s"
+    return "%s: got %s, expected %s: %.2000s"
         .formatted(
             shape,
             wrong == null ? "malformed JSON" : wrong.rows() + " rows",

@@ -1,6 +1,7 @@
 package dev.hindsight.bench.workload;
 
 import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Constants;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
@@ -80,6 +81,15 @@ public final class Workload {
 
   public Graph graph() {
     return graph;
+  }
+
+  /** The later bulk file, in one slice so that it loads as one write. */
+  public List<Slice> bulkFile() {
+    List<Slice> file = Slice.of(graph, true, 0, 1, graph.units());
+    if (file.isEmpty()) {
+      throw new IllegalArgumentException("only --workload hostile has a bulk file");
+    }
+    return file;
   }
 
   public Constants constants() {
