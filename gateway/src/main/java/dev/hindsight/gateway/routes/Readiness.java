@@ -9,6 +9,7 @@ import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
@@ -144,19 +145,33 @@ public final class Readiness {
             .map(
                 store ->
                     Json.object(
-                        "name", store.name(),
-                        "graph", store.graph().text(),
-                        "readable", survey.isReadable(store),
-                        "writable", survey.isWritable(store),
+                        "name",
+                        store.name(),
+                        "graph",
+                        store.graph().text(),
+                        "graphs",
+                        graphsOf(store, catalog),
+                        "readable",
+                        survey.isReadable(store),
+                        "writable",
+                        survey.isWritable(store),
                         "shards",
-                            survey
-                                .shards(store)
-                                .map(shard -> describe(shard, catalog, survey))
-                                .toList()))
+                        survey
+                            .shards(store)
+                            .map(shard -> describe(shard, catalog, survey))
+                            .toList()))
             .toList();
     call.exchange()
         .response()
         .json(200, Json.object("version", catalog.version(), "stores", stores));
+  }
+
+  private static List<String> graphsOf(Store store, Catalog catalog) {
+    return catalog.graphs().entrySet().stream()
+        .filter(home -> home.getValue() == store.id() && home.getKey().kind() == TermKind.IRI)
+        .map(home -> home.getKey().text())
+        .sorted()
+        .toList();
   }
 
   private static Map<String, Object> describe(Shard shard, Catalog catalog, Survey survey) {
