@@ -26,6 +26,10 @@ final class Blocking {
           () -> {
             try {
               result.complete(step.call());
+            } catch (IOException failure) {
+              result.completeExceptionally(
+                  new HindsightException(
+                      ErrorCode.NOT_READY, "a replica's disk failed: " + failure, failure));
             } catch (Exception | Error failure) {
               result.completeExceptionally(failure);
             }

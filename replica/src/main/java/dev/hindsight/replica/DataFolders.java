@@ -2,6 +2,7 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class DataFolders implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolders.class);
   private static final String PREFIX = "data-";
+  private static final long NARROW_RETRY_MILLIS = 60_000;
   private static final String INCOMING = "incoming";
   private static final String IN_RANGE = "in-range";
 
@@ -34,7 +36,7 @@ final class DataFolders implements AutoCloseable {
   private static final class Data {
     final long number;
     final ShardStore store;
-    boolean narrowing;
+    volatile long narrowAtMillis = Long.MIN_VALUE;
 
     /** Views below this version may show subjects of other shards. */
     volatile long inRangeFrom;
@@ -177,8 +179,8 @@ final class DataFolders implements AutoCloseable {
       }
       hasLeftovers = false;
     }
-    if (!data.isInRange() && !data.narrowing) {
-      data.narrowing = true;
+    if (!data.isInRange() && Timers.SYSTEM.nowMillis() >= data.narrowAtMillis) {
+      data.narrowAtMillis = Long.MAX_VALUE;
       Thread.ofPlatform().daemon().name("narrow-" + shard.id()).start(() -> narrow(data));
     }
   }
@@ -190,8 +192,8 @@ final class DataFolders implements AutoCloseable {
       data.inRangeFrom = data.store.appliedVersion();
       Files.createFile(pathOf(data.number).resolve(IN_RANGE));
     } catch (IOException | HindsightException failure) {
-      LOG.info(
-          "shard {} will be rewritten after its next start: {}", shard.id(), failure.getMessage());
+      LOG.info("shard {} will be rewritten later: {}", shard.id(), failure.getMessage());
+      data.narrowAtMillis = Timers.SYSTEM.nowMillis() + NARROW_RETRY_MILLIS;
     }
   }
 

@@ -45,6 +45,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
   private Map<WriteId, Batch> staged = new HashMap<>();
+  private volatile long lastLoadVersion;
   private int rounds;
 
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
@@ -166,6 +167,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void store(Commit commit) {
+    if (commit.batch().hasFiles()) {
+      lastLoadVersion = commit.link().version();
+    }
     store().apply(commit.link().version(), changeOf(commit.batch()));
   }
 
@@ -244,7 +248,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       }
       // A peer that is copying will want the history that follows its checkpoint.
       if (!loans.expire()) {
-        shelf.sweep(() -> store().flush());
+        shelf.sweep(this::flushLoads);
         if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
           if (!Fiber.await(log.trim(store().durableVersion()))) {
             Fiber.await(log.trim(store().flush()));
@@ -255,6 +259,13 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     } catch (HindsightException cause) {
       noteDamage(cause);
       throw cause;
+    }
+  }
+
+  /** Flushes only if it must, so that a full disk can shed the files of failed loads. */
+  private void flushLoads() {
+    if (store().durableVersion() < lastLoadVersion) {
+      store().flush();
     }
   }
 

@@ -72,6 +72,9 @@ final class DurableState {
         if (reached > version) {
           append(reached, pending, written);
         }
+      } catch (NotWritten failure) {
+        deleteUnused(written, generation);
+        throw failure;
       } finally {
         written.forEach(Segment::release);
         generation.release();
@@ -121,9 +124,21 @@ final class DurableState {
               new Merge(generation.sealed, from, from + inputs.size(), subjects, checkCancelled)));
       verify(inputs, Check.ALL);
       replace(inputs, written);
+    } catch (NotWritten failure) {
+      deleteUnused(written, generation);
+      throw failure;
     } finally {
       written.forEach(Segment::release);
       generation.release();
+    }
+  }
+
+  private static void deleteUnused(List<Segment> written, Generation generation)
+      throws IOException {
+    for (Segment segment : written) {
+      if (!generation.sealed.list().contains(segment)) {
+        Files.delete(segment.path);
+      }
     }
   }
 

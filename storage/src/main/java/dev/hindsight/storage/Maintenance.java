@@ -8,16 +8,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a shard's flushes and merges, and knows whether it is in service. Merges work on separate
  * runs of segments, so small ones go on above a long one.
  */
 final class Maintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
   private static final int MAX_MERGES = 3;
+
+  /** A merge that does not fit fills the disk while it runs, so it is not tried again soon. */
+  private static final long MERGE_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** With so many deltas waiting for the disk, applying waits too. */
   private static final int MAX_LAYERS_IN_MEMORY = 16;
@@ -32,6 +39,7 @@ final class Maintenance {
   private final DurableState durable;
   private final List<List<Segment>> merges = new ArrayList<>();
   private volatile @Nullable HindsightException stopped;
+  private long mergesRestUntilNanos = System.nanoTime();
   private int running;
   private boolean flushWanted;
   private boolean flushing;
@@ -48,7 +56,9 @@ final class Maintenance {
     }
   }
 
-  /** Runs work that closing waits for, and whose failure takes the shard out of service. */
+  /**
+   * Runs work that closing waits for, and whose failure, short of a full disk, ends the service.
+   */
   void run(Work work) {
     synchronized (this) {
       checkInService();
@@ -67,14 +77,24 @@ final class Maintenance {
 
   private @Nullable HindsightException attempt(Work work) {
     HindsightException cause = null;
+    boolean fatal = true;
     try {
       work.run();
+    } catch (NotWritten thrown) {
+      cause =
+          new HindsightException(
+              ErrorCode.NOT_READY, "a shard cannot write to its disk: " + thrown.getMessage());
+      fatal = false;
     } catch (IOException | RuntimeException | Error thrown) {
       cause = HindsightException.of(thrown);
     }
     boolean first;
     synchronized (this) {
-      first = cause != null && stopped == null;
+      // With too many deltas in memory, applying would wait for a disk that may never take them.
+      first =
+          cause != null
+              && stopped == null
+              && (fatal || timeline.layersInMemory() >= MAX_LAYERS_IN_MEMORY);
       if (first) {
         stopped = cause;
       }
@@ -93,13 +113,32 @@ final class Maintenance {
       flushing = true;
       start(
           () -> {
-            while (takeFlush()) {
-              durable.flush(0);
-              mergeSoon();
+            try {
+              while (takeFlush()) {
+                durable.flush(0);
+                mergeSoon();
+              }
+            } catch (NotWritten failure) {
+              flushLater(failure);
+              throw failure;
             }
           });
     }
     awaitUntil(() -> stopped != null || timeline.layersInMemory() < MAX_LAYERS_IN_MEMORY);
+  }
+
+  private synchronized void flushLater(NotWritten failure) {
+    LOG.warn("A flush is put off: {}", failure.getMessage());
+    flushing = false;
+    flushWanted = true;
+  }
+
+  /** Starts again what a full disk has put off. */
+  synchronized void resume() {
+    if (flushWanted && !flushing) {
+      flushSoon();
+    }
+    mergeSoon();
   }
 
   private synchronized boolean takeFlush() {
@@ -110,7 +149,9 @@ final class Maintenance {
   }
 
   synchronized void mergeSoon() {
-    if (stopped != null || merges.size() >= MAX_MERGES) {
+    if (stopped != null
+        || merges.size() >= MAX_MERGES
+        || System.nanoTime() - mergesRestUntilNanos < 0) {
       return;
     }
     List<Segment> segments = durable.segments();
@@ -146,7 +187,16 @@ final class Maintenance {
   }
 
   private void merge(List<Segment> inputs, LongPredicate subjects) throws IOException {
-    durable.merge(inputs, subjects, this::checkInService);
+    try {
+      durable.merge(inputs, subjects, this::checkInService);
+    } catch (NotWritten failure) {
+      LOG.warn("A merge is put off: {}", failure.getMessage());
+      synchronized (this) {
+        merges.remove(inputs);
+        mergesRestUntilNanos = System.nanoTime() + MERGE_REST_NANOS;
+      }
+      throw failure;
+    }
     synchronized (this) {
       merges.remove(inputs);
       mergeSoon();

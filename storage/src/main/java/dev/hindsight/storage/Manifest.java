@@ -59,6 +59,8 @@ record Manifest(long version, List<Entry> segments) {
           .number(version)
           .list(segments, (out, it) -> out.string(it.name).signed(it.checksum).bool(it.negated));
       output.finish();
+    } catch (IOException failure) {
+      throw new NotWritten(failure);
     }
     StoredFile.sync(draft);
     StoredFile.sync(directory);

@@ -49,7 +49,10 @@ final class SegmentWriter {
       output.buffer().raw(metadata.array(), 0, metadata.size());
       output.finish();
       return path;
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException failure) {
+      Files.deleteIfExists(path);
+      throw new NotWritten(failure);
+    } catch (RuntimeException failure) {
       Files.deleteIfExists(path);
       throw failure;
     }

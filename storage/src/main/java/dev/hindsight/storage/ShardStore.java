@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * loop. There is no log: after a restart the caller applies again what lies above {@link
  * #durableVersion}.
  *
- * <p>After damage or a failed write, {@link #failure} completes and calls throw it.
+ * <p>After damage, {@link #failure} completes and calls throw it. A full disk only fails the calls
+ * that write, as {@code NOT_READY}, until too much waits in memory.
  */
 public final class ShardStore implements AutoCloseable {
   private final Path directory;
@@ -196,10 +197,12 @@ public final class ShardStore implements AutoCloseable {
 
   /**
    * Like {@link #verify}, for files that were touched or have not been checked for ten minutes. It
-   * mostly costs one stat a file, so call it every second or so.
+   * mostly costs one stat a file, so call it every second or so. It also resumes the flushes and
+   * merges that a full disk has put off.
    */
   public void scrub() {
     maintenance.run(() -> durable.verify(DurableState.Check.DUE));
+    maintenance.resume();
   }
 
   /**

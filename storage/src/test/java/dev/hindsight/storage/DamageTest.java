@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -119,6 +122,29 @@ class DamageTest {
       assertEquals(ErrorCode.CORRUPT, store.failure().join().code());
       assertCorrupt(() -> store.view(2));
       assertCorrupt(() -> store.apply(3, Change.NONE));
+    }
+  }
+
+  @Test
+  void aShardThatCannotWriteStaysReadableAndFlushesLater() throws IOException {
+    Path folder = shard();
+    try (ShardStore store = ShardStore.open(folder)) {
+      Term term = Term.iri("urn:late");
+      long version = store.appliedVersion() + 1;
+      store.apply(
+          version, Change.of(List.of(), List.of(), List.of(new Quad(term, term, term, term))));
+      Path obstacle = Files.createDirectory(folder.resolve(Manifest.DRAFT_NAME));
+      List<Path> before = Folders.list(folder);
+
+      assertEquals(
+          ErrorCode.NOT_READY, assertThrows(HindsightException.class, store::flush).code());
+
+      assertEquals(before, Folders.list(folder));
+      try (ShardView view = store.view(version)) {
+        assertTrue(view.find(term.bytes(), 0, term.bytes().length) != ShardView.ANY);
+      }
+      Files.delete(obstacle);
+      assertEquals(version, store.flush());
     }
   }
 
