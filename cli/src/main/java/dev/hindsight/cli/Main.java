@@ -15,6 +15,7 @@ import dev.hindsight.cli.client.TokenCommand;
 import dev.hindsight.cli.client.UpdateCommand;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.node.NodeCommand;
+import dev.hindsight.faults.FaultsCommand;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -63,7 +64,8 @@ public final class Main {
             ShapesCommand.class,
             QueriesCommand.class,
             TokenCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            FaultsCommand.class);
     // Describing a command to picocli is slow, so only the one that is asked for is described.
     List<Class<?>> named =
         commands.stream()

@@ -1,0 +1,207 @@
+package dev.hindsight.faults;
+
+import dev.hindsight.faults.check.Verdict;
+import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.RunClock;
+import dev.hindsight.faults.inject.Fault;
+import dev.hindsight.faults.inject.Nemesis;
+import dev.hindsight.faults.load.Gateways;
+import dev.hindsight.faults.load.Workload;
+import dev.hindsight.faults.report.RunFiles;
+import dev.hindsight.faults.report.Summary;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code hindsight faults}. */
+@Command(
+    name = "faults",
+    sortOptions = false,
+    showDefaultValues = true,
+    description =
+        "Run a cluster under load and faults, and check what its clients saw against the promises.")
+public final class FaultsCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "Chooses the faults and the requests.")
+  private long seed = 1;
+
+  @Option(names = "--duration", defaultValue = "5m", description = "No fault begins after this.")
+  private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--settle",
+      defaultValue = "80s",
+      description = "Load without faults at the end. What is past 60s of it tests P4.")
+  private Duration settle = Duration.ZERO;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Only these kinds, such as kill,pause,empty-disk. See docs/promises.md.")
+  private @Nullable List<String> faults;
+
+  @Option(names = "--reads", description = "Queries a second.")
+  private int reads = 200;
+
+  @Option(names = "--writes", description = "Small writes a second.")
+  private int writes = 40;
+
+  @Option(names = "--out", description = "A new folder for the cluster, report and timeline.")
+  private @Nullable Path out;
+
+  @Option(names = "--stores", split = ",", description = "The stores to make, or to write to.")
+  private List<String> stores = List.of("alpha", "beta", "gamma");
+
+  @Option(names = "--shards", description = "For each store.")
+  private int shards = 2;
+
+  @Option(names = "--replicas", description = "For each shard.")
+  private int replicas = 3;
+
+  @Option(names = "--nodes", description = "Processes; 0 gives each role its own.")
+  private int nodes = 6;
+
+  @Option(names = "--port", description = "Gateways listen from here up, nodes from 10 higher.")
+  private int port = 7270;
+
+  @Option(
+      names = "--loop-disks",
+      description =
+          "Mount a file system for each node, which adds full-disk, slow-disk and power-cut."
+              + " Needs Linux and root.")
+  private boolean loopDisks;
+
+  @Option(
+      names = "--faketime",
+      paramLabel = "LIBRARY",
+      description = "The path of libfaketimeMT.so.1, which adds clock jumps.")
+  private @Nullable Path faketime;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      description =
+          "Only load and check these gateways, while you inject faults. The test data stays.")
+  private @Nullable List<URI> urls;
+
+  @Option(names = "--token-file", description = "With --url: a token that may read and write.")
+  private @Nullable Path tokenFile;
+
+  @Option(names = "--authority", description = "With --url: the cluster's authority.pem.")
+  private @Nullable Path authority;
+
+  private final RunClock clock = new RunClock();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    require(reads > 0 && writes > 0, "--reads and --writes must be at least 1");
+    require(urls == null || faults == null, "with --url, the faults are yours to inject");
+    require(faketime == null || Files.isRegularFile(faketime), "no such file: " + faketime);
+    List<Fault> kinds = kinds();
+    Path folder =
+        out == null ? Files.createTempDirectory("hindsight-faults-") : Files.createDirectories(out);
+    require(!Files.exists(folder.resolve("cluster")), folder + " holds an earlier run");
+    System.out.println("Seed " + seed + "; results go to " + folder);
+    Cluster cluster = new Cluster(folder.resolve("cluster"), faketime);
+    History history = urls == null ? runLocal(cluster, kinds) : run(urls, null, kinds);
+    Verdict verdict = Verdict.of(history);
+    String summary = Summary.of(history, verdict);
+    RunFiles.write(folder, history, verdict, summary);
+    System.out.print("\n" + summary);
+    if (!verdict.broken().isEmpty()) {
+      throw new IOException(
+          "broken promises: " + verdict.broken() + "; see " + folder.resolve("violations.txt"));
+    }
+    cluster.deleteData();
+    return 0;
+  }
+
+  private List<Fault> kinds() {
+    Map<String, Fault> possible = new LinkedHashMap<>();
+    for (Fault kind : Fault.values()) {
+      if ((loopDisks || !kind.needsLoopDisks()) && (faketime != null || kind != Fault.CLOCK)) {
+        possible.put(kind.label(), kind);
+      }
+    }
+    List<Fault> kinds = new ArrayList<>();
+    for (String name : faults == null ? possible.keySet() : faults) {
+      require(
+          possible.containsKey(name),
+          "'%s' is not one of %s; --loop-disks and --faketime add more"
+              .formatted(name, possible.keySet()));
+      kinds.add(possible.get(name));
+    }
+    return kinds;
+  }
+
+  private History runLocal(Cluster cluster, List<Fault> kinds)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--stores=" + String.join(",", stores),
+                "--shards=" + shards,
+                "--replicas=" + replicas,
+                "--port=" + port,
+                "--node-port=" + (port + 10),
+                "--loops=gateway=2",
+                "--loops=replica=1"));
+    if (nodes != 0) {
+      options.add("--nodes=" + nodes);
+    }
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  try {
+                    cluster.close();
+                  } catch (IOException failure) {
+                    System.err.println("hindsight: " + failure.getMessage());
+                  }
+                }));
+    try (cluster) {
+      System.out.println("Faults: " + kinds.stream().map(Fault::label).toList());
+      return run(cluster.create(options, loopDisks).gateways(), cluster, kinds);
+    }
+  }
+
+  private History run(List<URI> addresses, @Nullable Cluster cluster, List<Fault> kinds)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    String token =
+        tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
+    try (Gateways gateways = new Gateways(addresses, token, authority, clock);
+        Workload workload = new Workload(gateways, stores, clock, seed)) {
+      workload.start(reads, writes);
+      System.out.println("The load has begun.");
+      if (cluster == null) {
+        Thread.sleep(duration);
+        return workload.finish(false, List.of());
+      }
+      List<Episode> episodes =
+          new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration);
+      if (episodes.stream().allMatch(episode -> episode.problems().isEmpty())) {
+        Thread.sleep(settle);
+      }
+      return workload.finish(true, episodes);
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.hindsight.faults.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Write;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The newest version that any client had heard of at each moment. */
+final class Horizon {
+  private final NavigableMap<Long, Exchange> records = new TreeMap<>();
+
+  Horizon(History history) {
+    history
+        .exchanges()
+        .filter(Exchange::succeeded)
+        .sorted(Comparator.comparingLong(Exchange::end))
+        .forEachOrdered(
+            exchange -> {
+              if (exchange.version() > before(Long.MAX_VALUE)) {
+                records.put(exchange.end(), exchange);
+              }
+            });
+  }
+
+  long before(long time) {
+    Map.Entry<Long, Exchange> newest = records.lowerEntry(time);
+    return newest == null ? -1 : newest.getValue().version();
+  }
+
+  private String after(long time) {
+    return " began after " + requireNonNull(records.lowerEntry(time)).getValue().describe();
+  }
+
+  void check(History history, Verdict verdict) {
+    for (Read read : history.reads()) {
+      Exchange query = read.exchange();
+      if (query.succeeded()) {
+        verdict.expect(
+            Promise.FRESH,
+            query.version() >= before(query.start()),
+            () -> read.view().describe() + " [" + query.describe() + "]" + after(query.start()));
+      }
+    }
+    Map<Long, Write> owners = new HashMap<>();
+    for (Write write : history.writes()) {
+      write
+          .acknowledgement()
+          .ifPresent(
+              acknowledgement -> {
+                long version = acknowledgement.version();
+                long start = write.firstChance().orElseThrow().start();
+                verdict.expect(
+                    Promise.FRESH, version > before(start), () -> write.describe() + after(start));
+                Write owner = owners.computeIfAbsent(version, _ -> write);
+                verdict.expect(
+                    Promise.FRESH,
+                    owner == write,
+                    () -> write.describe() + " has the version of " + owner.describe());
+              });
+    }
+  }
+}

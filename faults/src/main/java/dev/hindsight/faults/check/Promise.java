@@ -1,0 +1,26 @@
+package dev.hindsight.faults.check;
+
+/** What is checked. */
+public enum Promise {
+  EXACT("P1 P3 I2 I12: every answer is whole and exact at its version"),
+  FRESH("P1: no request is ordered before one that had already returned"),
+  DURABLE("P2: no acknowledged write is lost"),
+  NOT_APPLIED("a write that was refused never takes effect"),
+  ONCE("a write applies once, however often it is sent"),
+  SERIALIZABLE("a conditional update reads the state just before its commit"),
+  EXPLICIT("P3 P5: every failure has a documented code that names its cause"),
+  PROMPT("P5 I11: a healthy gateway answers or refuses by the deadline"),
+  AVAILABLE("losing a minority fails no query, and writes go on"),
+  RECOVERS("the cluster recovers by itself"),
+  PLANS("P4: settled plans are no slower than the baseline");
+
+  private final String statement;
+
+  Promise(String statement) {
+    this.statement = statement;
+  }
+
+  public String statement() {
+    return statement;
+  }
+}

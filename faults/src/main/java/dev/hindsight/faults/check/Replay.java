@@ -1,0 +1,183 @@
+package dev.hindsight.faults.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.faults.history.Digest;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.model.Effects;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Supplier;
+
+/**
+ * Replays the writes in the order of their versions, and compares every answer with the state at
+ * its own. A write whose version nobody heard may be in an answer or not, but only whole, and once
+ * it has been seen it must be in every answer at that version or later.
+ */
+final class Replay {
+  private static final int MAX_DOUBTS = 18;
+
+  private record Observation(
+      Promise promise, long version, View view, Digest answer, Supplier<String> source) {}
+
+  private record Step(long version, Write write, Digest effect) {}
+
+  /** A write that may have committed, at a version no lower than {@code earliest}. */
+  private static final class Doubt {
+    final Write write;
+    final Map<View, Digest> effects;
+    long earliest;
+
+    Doubt(Write write, Map<View, Digest> effects, long earliest) {
+      this.write = write;
+      this.effects = effects;
+      this.earliest = earliest;
+    }
+  }
+
+  private final Verdict verdict;
+  private final List<Observation> observations = new ArrayList<>();
+  private final PriorityQueue<Doubt> acknowledged =
+      new PriorityQueue<>(Comparator.comparingLong(write -> write.earliest));
+  private final Map<View, List<Doubt>> doubts = new HashMap<>();
+  private final Map<View, List<Step>> steps = new HashMap<>();
+  private final Map<View, Digest> state = new HashMap<>();
+
+  Replay(History history, Receipts receipts, Horizon horizon, Verdict verdict) {
+    this.verdict = verdict;
+    history.writes().forEach(write -> add(write, receipts, horizon));
+    for (Read read : history.reads()) {
+      Shape shape = read.view().shape();
+      boolean needsReceipts = shape == Shape.BALANCES || shape == Shape.CELL;
+      Exchange query = read.exchange();
+      if (query.succeeded() && (receipts.complete() || !needsReceipts)) {
+        Supplier<String> source = () -> read.mode() + " query [" + query.describe() + "]";
+        observations.add(
+            new Observation(Promise.EXACT, query.version(), read.view(), read.answer(), source));
+      }
+    }
+    observations.sort(Comparator.comparingLong(Observation::version));
+  }
+
+  private void add(Write write, Receipts receipts, Horizon horizon) {
+    List<Long> seen = receipts.seenBy(write);
+    if (write.acknowledgement().isPresent()) {
+      long version = write.acknowledgement().orElseThrow().version();
+      acknowledged.add(new Doubt(write, Effects.of(write.change(), seen), version));
+      List<Integer> cells = Effects.cellsRead(write.change());
+      for (int index = 0; index < Math.min(cells.size(), seen.size()); index++) {
+        View cell = new View(Shape.CELL, cells.get(index));
+        Digest value = Digest.ofNumber(seen.get(index));
+        observations.add(
+            new Observation(Promise.SERIALIZABLE, version - 1, cell, value, write::describe));
+      }
+    } else if (write.firstChance().isPresent() && !receipts.ruleOut(write)) {
+      long earliest = horizon.before(write.firstChance().orElseThrow().start()) + 1;
+      Doubt doubt = new Doubt(write, Effects.of(write.change(), seen), earliest);
+      doubt.effects.keySet().forEach(view -> doubtsAbout(view).add(doubt));
+    }
+  }
+
+  private List<Doubt> doubtsAbout(View view) {
+    return doubts.computeIfAbsent(view, _ -> new ArrayList<>());
+  }
+
+  void check() {
+    for (Observation observation : observations) {
+      while (!acknowledged.isEmpty() && acknowledged.element().earliest <= observation.version()) {
+        Doubt next = acknowledged.remove();
+        apply(next, next.earliest);
+      }
+      Digest expected = state.getOrDefault(observation.view(), Digest.NONE);
+      List<Doubt> open =
+          doubtsAbout(observation.view()).stream()
+              .filter(doubt -> doubt.earliest <= observation.version())
+              .toList();
+      Digest surplus = observation.answer().minus(expected);
+      verdict.expect(
+          observation.promise(),
+          settle(observation, open, surplus),
+          () ->
+              "%s at version %d gave %d rows (or that value), expected %d with %d writes in doubt; %s; %s"
+                  .formatted(
+                      observation.view().describe(),
+                      observation.version(),
+                      observation.answer().rows(),
+                      expected.rows(),
+                      open.size(),
+                      open.size() > MAX_DOUBTS
+                          ? "too many to try"
+                          : explain(observation.view(), surplus),
+                      observation.source().get()));
+    }
+  }
+
+  /** Looks for sets of doubtful writes that make up the surplus, and keeps what all agree on. */
+  private boolean settle(Observation observation, List<Doubt> open, Digest surplus) {
+    // Of too many, the oldest are tried: an answer that cannot be explained counts as wrong.
+    int tried = Math.min(open.size(), MAX_DOUBTS);
+    Digest[] sums = new Digest[1 << tried];
+    int inAll = -1;
+    int inAny = 0;
+    for (int subset = 0; subset < sums.length; subset++) {
+      sums[subset] =
+          subset == 0
+              ? Digest.NONE
+              : sums[subset & (subset - 1)].plus(
+                  requireNonNull(
+                      open.get(Integer.numberOfTrailingZeros(subset))
+                          .effects
+                          .get(observation.view())));
+      if (sums[subset].equals(surplus)) {
+        inAll &= subset;
+        inAny |= subset;
+      }
+    }
+    if (inAll == -1) {
+      return false;
+    }
+    for (int index = 0; index < tried && tried == open.size(); index++) {
+      Doubt doubt = open.get(index);
+      if ((inAll >> index & 1) == 1) {
+        doubt.effects.keySet().forEach(view -> doubtsAbout(view).remove(doubt));
+        apply(doubt, observation.version());
+      } else if ((inAny >> index & 1) == 0) {
+        doubt.earliest = observation.version() + 1;
+      }
+    }
+    return true;
+  }
+
+  private void apply(Doubt write, long version) {
+    write.effects.forEach(
+        (view, effect) -> {
+          state.merge(view, effect, Digest::plus);
+          steps
+              .computeIfAbsent(view, _ -> new ArrayList<>())
+              .add(new Step(version, write.write, effect));
+        });
+  }
+
+  private String explain(View view, Digest surplus) {
+    Digest undone = surplus;
+    for (Step step : steps.getOrDefault(view, List.of()).reversed()) {
+      if (surplus.plus(step.effect()).equals(Digest.NONE)) {
+        return "it lacks " + step.write().describe();
+      }
+      undone = undone.plus(step.effect());
+      if (undone.equals(Digest.NONE)) {
+        return "it is the state before version " + step.version();
+      }
+    }
+    return "no single lost write or older state explains it";
+  }
+}

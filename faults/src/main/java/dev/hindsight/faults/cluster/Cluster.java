@@ -1,0 +1,238 @@
+package dev.hindsight.faults.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster of real processes, known only through its command line and its manual. */
+public final class Cluster implements AutoCloseable {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  private final Path folder;
+  private final @Nullable Path faketime;
+  private final Links links = new Links();
+  private final Map<String, LoopDisk> disks = new ConcurrentHashMap<>();
+  private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  /**
+   * Starts nothing yet.
+   *
+   * @param faketime the library that lets nodes' clocks jump
+   */
+  public Cluster(Path folder, @Nullable Path faketime) {
+    this.folder = folder.toAbsolutePath();
+    this.faketime = faketime;
+  }
+
+  /** Has {@code cluster up} lay the cluster out, then starts it afresh behind the proxies. */
+  public Status create(List<String> options, boolean loopDisks)
+      throws IOException, InterruptedException {
+    command(Stream.concat(Stream.of("up"), options.stream()).toArray(String[]::new));
+    Status status = status();
+    kill(status.names());
+    File file = folder.resolve("cluster.json").toFile();
+    JsonNode config = JSON.readTree(file);
+    for (JsonNode node : config.path("nodes")) {
+      String name = node.path("name").asText();
+      ObjectNode peers = ((ObjectNode) node).putObject("peers");
+      for (Status.Node peer : status.nodes()) {
+        if (!peer.name().equals(name)) {
+          int port = URI.create("tcp://" + peer.address()).getPort();
+          peers.put(peer.name(), links.open(name, peer.name(), port));
+        }
+      }
+      files(name).empty();
+      setClock(name, 0);
+      if (loopDisks) {
+        disks.put(name, new LoopDisk(folder.resolve(name + ".img"), files(name).path()));
+      }
+    }
+    JSON.writerWithDefaultPrettyPrinter().writeValue(file, config);
+    start(status.names());
+    command("up");
+    return status();
+  }
+
+  /** Runs {@code hindsight cluster} with these arguments. */
+  public String command(String... arguments) throws IOException, InterruptedException {
+    return command(Map.of(), arguments);
+  }
+
+  private String command(Map<String, String> environment, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "dev.hindsight.cli.Main",
+            "cluster"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--dir", folder.toString()));
+    Map<String, String> all = new HashMap<>(environment);
+    all.put("CLASSPATH", System.getProperty("java.class.path"));
+    return Programs.run(all, command);
+  }
+
+  /** Asks for the status, and notes each node's process. */
+  public Status status() throws IOException, InterruptedException {
+    Status status = JSON.readValue(command("status", "--json"), Status.class);
+    for (Status.Node node : status.nodes()) {
+      if (!node.state().equals("stopped")) {
+        ProcessHandle.of(node.pid()).ifPresent(process -> processes.put(node.name(), process));
+      }
+    }
+    return status;
+  }
+
+  /** A process that has ended has no command, even before its parent collects it. */
+  public boolean isRunning(String node) {
+    ProcessHandle process = processes.get(node);
+    return process != null && process.isAlive() && process.info().command().isPresent();
+  }
+
+  /** Starts those of the nodes that are not running, all at once. */
+  public void start(Collection<String> nodes) throws IOException, InterruptedException {
+    List<Callable<String>> starts = new ArrayList<>();
+    for (String node : nodes) {
+      if (!isRunning(node) && !closed) {
+        starts.add(() -> command(clockEnvironment(node), "start", node));
+      }
+    }
+    if (starts.isEmpty()) {
+      return;
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<String>> results = threads.invokeAll(starts);
+      status();
+      for (Future<String> result : results) {
+        result.get();
+      }
+    } catch (ExecutionException failure) {
+      throw new IOException(requireNonNull(failure.getCause()).getMessage(), failure);
+    }
+  }
+
+  /** Kills the nodes at the same moment, and waits until their files and sockets are closed. */
+  public void kill(Collection<String> nodes) throws IOException, InterruptedException {
+    List<ProcessHandle> victims =
+        nodes.stream().filter(this::isRunning).map(n -> requireNonNull(processes.get(n))).toList();
+    victims.forEach(ProcessHandle::destroyForcibly);
+    for (String node : nodes) {
+      if (disks.containsKey(node)) {
+        disk(node).freeze(false);
+      }
+    }
+    for (ProcessHandle victim : victims) {
+      File threads = new File("/proc/" + victim.pid() + "/task");
+      while (victim.isAlive()
+          && (victim.info().command().isPresent()
+              || Objects.requireNonNullElse(threads.list(), new String[0]).length > 1)) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  public void pause(String node, boolean paused) throws IOException, InterruptedException {
+    if (isRunning(node)) {
+      long pid = requireNonNull(processes.get(node)).pid();
+      Programs.run("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + pid);
+    }
+  }
+
+  private Map<String, String> clockEnvironment(String node) {
+    return faketime == null
+        ? Map.of()
+        : Map.of(
+            "LD_PRELOAD", faketime.toAbsolutePath().toString(),
+            "FAKETIME_TIMESTAMP_FILE", clockFile(node).toString(),
+            "FAKETIME_CACHE_DURATION", "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX", "0",
+            "NO_FAKE_STAT", "1");
+  }
+
+  private Path clockFile(String node) {
+    return folder.resolve(node + ".clock");
+  }
+
+  /** Sets how far a node's wall clock is from the true time. */
+  public void setClock(String node, long offsetSeconds) throws IOException {
+    Path draft = Files.writeString(folder.resolve("clock"), "%+d\n".formatted(offsetSeconds));
+    Files.move(draft, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public LoopDisk disk(String node) {
+    return requireNonNull(disks.get(node));
+  }
+
+  public NodeFolder files(String node) {
+    return new NodeFolder(folder.resolve("nodes").resolve(node));
+  }
+
+  /** Where an old copy of a node's files is kept. */
+  public NodeFolder backup(String node) {
+    return new NodeFolder(folder.resolve("backups").resolve(node));
+  }
+
+  /** Deletes the nodes' data, after {@link #close}. Their logs stay. */
+  public void deleteData() throws IOException, InterruptedException {
+    for (String node : processes.keySet()) {
+      Programs.run("rm", "-rf", files(node).path(), backup(node).path(), clockFile(node));
+      Files.deleteIfExists(folder.resolve(node + ".img"));
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (links) {
+      kill(processes.keySet());
+      if (Files.exists(folder.resolve("cluster.json"))) {
+        command("down");
+      }
+      for (LoopDisk disk : disks.values()) {
+        disk.unmount();
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted while stopping the cluster in " + folder, interrupted);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.hindsight.faults.cluster;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** What a bad disk or a careless operator does to a node's files. */
+public record NodeFolder(Path path) {
+  private static final int MAX_SCANNED_BYTES = 8 << 20;
+
+  /** Deletes everything in it. */
+  public void empty() throws IOException, InterruptedException {
+    Programs.run("find", path, "-mindepth", "1", "-delete");
+  }
+
+  /** Makes it a copy of another folder. */
+  public void copyFrom(NodeFolder other) throws IOException, InterruptedException {
+    Files.createDirectories(path);
+    empty();
+    Programs.run("cp", "-a", other.path.resolve("."), path);
+  }
+
+  /** Flips one bit, or cuts the file short, in each of a few files. Says what it did. */
+  public List<String> damage(SplittableRandom random, boolean cut) throws IOException {
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(path)) {
+      files =
+          all.filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+              .sorted()
+              .toList();
+    }
+    List<String> done = new ArrayList<>();
+    for (int left = random.nextInt(1, 4); left > 0 && !files.isEmpty(); left--) {
+      Path file = files.get(random.nextInt(files.size()));
+      try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+        // Logs are padded with zeros, in which damage would prove little.
+        byte[] bytes = new byte[(int) Math.min(open.length(), MAX_SCANNED_BYTES)];
+        open.readFully(bytes);
+        int used = bytes.length;
+        while (used > 1 && bytes[used - 1] == 0) {
+          used--;
+        }
+        int position = (int) (random.nextDouble() * used);
+        int bit = 1 << random.nextInt(8);
+        if (cut || used == 0) {
+          open.setLength(position);
+        } else {
+          open.seek(position);
+          open.write(bytes[position] ^ bit);
+        }
+        done.add(path.relativize(file) + "@" + position);
+      }
+    }
+    return done;
+  }
+}

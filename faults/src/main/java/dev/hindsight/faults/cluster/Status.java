@@ -1,0 +1,50 @@
+package dev.hindsight.faults.cluster;
+
+import java.net.URI;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The output of {@code cluster status --json}. */
+public record Status(List<URI> gateways, List<Node> nodes) {
+  /** One shard of a store. */
+  public record Shard(String store, int shard) {}
+
+  /** One process. */
+  public record Node(
+      String name,
+      long pid,
+      List<String> roles,
+      List<Shard> shards,
+      List<Shard> follows,
+      String address,
+      String state,
+      String waitingFor) {}
+
+  public List<String> names(Predicate<Node> test) {
+    return nodes.stream().filter(test).map(Node::name).toList();
+  }
+
+  public List<String> names() {
+    return names(_ -> true);
+  }
+
+  public List<String> withRole(String role) {
+    return names(node -> node.roles().contains(role));
+  }
+
+  public List<Shard> shards() {
+    return nodes.stream().flatMap(node -> node.shards().stream()).distinct().toList();
+  }
+
+  public List<String> voters(Shard shard) {
+    return names(node -> node.shards().contains(shard));
+  }
+
+  /** Whether the ledger and every shard keep a majority without these nodes. */
+  public boolean canSpare(Collection<String> failed) {
+    return Stream.concat(Stream.of(withRole("ledger")), shards().stream().map(this::voters))
+        .allMatch(group -> 2 * group.stream().filter(failed::contains).count() < group.size());
+  }
+}

@@ -1,0 +1,33 @@
+package dev.hindsight.faults.history;
+
+/** What a write asks for. */
+public sealed interface Change {
+  /** Entries with consecutive numbers, which are added together and removed together. */
+  record Range(long first, int count) {
+    public static final Range EMPTY = new Range(0, 0);
+  }
+
+  /** Writes the labels and the opening balances. */
+  record Setup() implements Change {}
+
+  /** DELETE DATA and INSERT DATA in one request. */
+  record Swap(Range added, Range removed) implements Change {}
+
+  /** A bulk load. */
+  record Load(Range added) implements Change {}
+
+  /** A bulk delete. It alone can leave no receipt. */
+  record Unload(Range removed) implements Change {}
+
+  /** Moves the amount if the first account holds it. */
+  record Transfer(int from, int to, int amount) implements Change {}
+
+  /** Adds one to a counter. */
+  record Increment(int counter) implements Change {}
+
+  /** Reads two accounts, and writes only its receipt. */
+  record Audit(int first, int second) implements Change {}
+
+  /** Counts a group's members and joins it, in a store that may have lacked the predicate. */
+  record Enlist(int group) implements Change {}
+}

@@ -1,0 +1,30 @@
+package dev.hindsight.faults.history;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One or more faults, from the first injection until the cluster was whole again.
+ *
+ * @param healed when the last fault was lifted
+ * @param outage whether the promises allow queries on a healthy gateway to fail
+ * @param gateways those that were themselves hit
+ * @param problems what kept the cluster from recovering by itself
+ */
+public record Episode(
+    List<String> faults,
+    long start,
+    long healed,
+    long recovered,
+    boolean outage,
+    Set<Integer> gateways,
+    List<String> problems) {
+
+  public boolean overlaps(Exchange exchange) {
+    return exchange.end() >= start && exchange.start() <= recovered;
+  }
+
+  public String describe() {
+    return String.join(" + ", faults);
+  }
+}

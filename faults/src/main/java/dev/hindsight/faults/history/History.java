@@ -1,0 +1,51 @@
+package dev.hindsight.faults.history;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record of a run.
+ *
+ * @param faultsKnown false if someone else injected them, so that no failure can be blamed
+ * @param receipts the receipts that the last query of all found, or null if it got no answer
+ */
+public record History(
+    List<String> stores,
+    List<Read> reads,
+    List<Write> writes,
+    boolean faultsKnown,
+    List<Episode> episodes,
+    @Nullable List<String> receipts,
+    long end) {
+
+  public Stream<Exchange> queries() {
+    return reads.stream().map(Read::exchange);
+  }
+
+  public Stream<Exchange> attempts() {
+    return writes.stream().flatMap(write -> write.attempts().stream());
+  }
+
+  public Stream<Exchange> exchanges() {
+    return Stream.concat(queries(), attempts());
+  }
+
+  /** The longest time in an episode without an acknowledged write. */
+  public long longestWriteGap(Episode episode) {
+    long[] times =
+        attempts()
+            .filter(Exchange::succeeded)
+            .mapToLong(Exchange::end)
+            .filter(time -> time > episode.start() && time < episode.recovered())
+            .sorted()
+            .toArray();
+    long longest = 0;
+    long last = episode.start();
+    for (long time : times) {
+      longest = Math.max(longest, time - last);
+      last = time;
+    }
+    return Math.max(longest, episode.recovered() - last);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.hindsight.faults.history;
+
+/** One query: a shape, and the number of the topic, source, entry or cell that it asks about. */
+public record View(Shape shape, long key) {
+  /** The recurring queries. */
+  public enum Shape {
+    /** A topic's entries with their sources' labels: a join over three stores. */
+    JOIN,
+    /** A topic's entries with OPTIONAL parts, in which a torn write or a dropped store shows. */
+    PARTS,
+    /** The number of entries that cite a source. */
+    COUNT,
+    /** Every triple of one entry. */
+    ENTRY,
+    /** Every note: megabytes, streamed. */
+    SCAN,
+    /** Every account and counter. */
+    BALANCES,
+    /** One account, counter or group size. */
+    CELL
+  }
+
+  public static final View SCAN = new View(Shape.SCAN, 0);
+  public static final View BALANCES = new View(Shape.BALANCES, 0);
+
+  public String describe() {
+    return shape + " " + key;
+  }
+}

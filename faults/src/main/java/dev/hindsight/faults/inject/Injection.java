@@ -1,0 +1,283 @@
+package dev.hindsight.faults.inject;
+
+import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.cluster.Links.Rule;
+import dev.hindsight.faults.cluster.LoopDisk;
+import dev.hindsight.faults.cluster.NodeFolder;
+import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The faults of one episode: whom they have hit so far, and how to lift them. */
+final class Injection {
+  private static final List<String> ROLES =
+      List.of("replica", "replica", "ledger", "ledger", "gateway", "planner");
+  private static final List<Long> CLOCK_JUMP_SECONDS = List.of(5L, 120L, 86_400L, 400_000_000L);
+
+  private interface Cure {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Cluster cluster;
+  private final Workload workload;
+  private final Status status;
+  private final SplittableRandom random;
+  private final Consumer<String> log;
+  private final Set<String> victims = new TreeSet<>();
+  private final Set<String> lostData = new TreeSet<>();
+  private final Deque<Cure> cures = new ArrayDeque<>();
+  private boolean outage;
+
+  Injection(
+      Cluster cluster,
+      Workload workload,
+      Status status,
+      SplittableRandom random,
+      Consumer<String> log) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.status = status;
+    this.random = random;
+    this.log = log;
+  }
+
+  void inject(Fault fault) throws IOException, InterruptedException {
+    switch (fault) {
+      case KILL -> kill(fault, List.of(victim()));
+      case GATEWAY -> kill(fault, List.of(any(status.withRole("gateway"))));
+      case PLANNERS_DOWN -> kill(fault, status.withRole("planner"));
+      case LEDGER_DOWN -> {
+        List<String> members = shuffled(status.withRole("ledger"));
+        int count = random.nextInt(members.size() / 2 + 1, members.size() + 1);
+        kill(fault, members.subList(0, count));
+      }
+      case STORE_DOWN -> {
+        String store = any(status.shards()).store();
+        kill(fault, status.names(n -> n.shards().stream().anyMatch(s -> s.store().equals(store))));
+      }
+      case RESTART -> {
+        String node = hit(fault, victim());
+        cluster.pause(node, false);
+        cluster.command("stop", node);
+        cluster.start(List.of(node));
+      }
+      case PAUSE, LONG_PAUSE -> {
+        String node = hit(fault, victim());
+        cluster.pause(node, true);
+        Thread.sleep(Duration.ofSeconds(fault == Fault.PAUSE ? 2 : 90));
+        cluster.pause(node, false);
+      }
+      case PARTITION -> impose(new Rule(touching(hit(fault, victim())), true, 0, 0));
+      case DELAY ->
+          impose(new Rule(touching(hit(fault, victim())), false, random.nextInt(20, 300), 0));
+      case LOSS -> impose(new Rule(touching(hit(fault, victim())), false, 0, 0.1));
+      case ONE_WAY -> {
+        boolean mute = random.nextBoolean();
+        String node = victim();
+        hit(fault, List.of(node), mute ? " unheard" : " deaf");
+        impose(new Rule((from, to) -> node.equals(mute ? from : to), true, 0, 0));
+      }
+      case SPLIT -> split();
+      case CLOCK -> {
+        String node = victim();
+        long jump = any(CLOCK_JUMP_SECONDS) * (random.nextBoolean() ? 1 : -1);
+        hit(fault, List.of(node), " by " + jump + " s");
+        cluster.setClock(node, jump);
+        cures.add(() -> cluster.setClock(node, 0));
+      }
+      case FULL_DISK -> {
+        LoopDisk disk = cluster.disk(hit(fault, victim()));
+        disk.fill(true);
+        cures.add(() -> disk.fill(false));
+      }
+      case SLOW_DISK -> {
+        LoopDisk disk = cluster.disk(hit(fault, victim()));
+        for (int stall = 0; stall < 4; stall++) {
+          disk.freeze(true);
+          Thread.sleep(random.nextInt(200, 4000));
+          disk.freeze(false);
+          Thread.sleep(50);
+        }
+      }
+      case EMPTY_DISK, ROLLBACK, FLIP, CUT_SHORT -> loseData(fault);
+      case CRASH_ALL, POWER_CUT -> crashAll(fault);
+      case LATE_COMMIT -> lateCommit();
+      case SURGE -> {
+        outage = true;
+        log.accept(fault.label());
+        workload.surge();
+      }
+      case LAYOUT -> new LayoutChanges(cluster, status, random, log).run(victims);
+    }
+  }
+
+  void heal() throws IOException, InterruptedException {
+    while (!cures.isEmpty()) {
+      cures.removeLast().run();
+    }
+  }
+
+  boolean outage() {
+    return outage || !status.canSpare(victims) || victims.containsAll(status.withRole("gateway"));
+  }
+
+  Set<Integer> gatewaysHit() {
+    List<String> gateways = status.withRole("gateway");
+    return victims.stream()
+        .filter(gateways::contains)
+        .map(gateways::indexOf)
+        .collect(Collectors.toSet());
+  }
+
+  private void kill(Fault fault, List<String> nodes) throws IOException, InterruptedException {
+    hit(fault, nodes, "");
+    cluster.kill(nodes);
+    cures.addFirst(() -> cluster.start(nodes));
+  }
+
+  /** Two sides that cannot hear each other, with perhaps one node that hears both. */
+  private void split() {
+    List<String> nodes = shuffled(status.names());
+    int middle = nodes.size() / 2;
+    List<String> left = nodes.subList(0, middle);
+    List<String> right = nodes.subList(middle + random.nextInt(2), nodes.size());
+    outage = true;
+    log.accept(Fault.SPLIT.label() + " " + left + " from " + right);
+    impose(
+        new Rule(
+            (from, to) ->
+                (left.contains(from) && right.contains(to))
+                    || (left.contains(to) && right.contains(from)),
+            true,
+            0,
+            0));
+  }
+
+  private void loseData(Fault fault) throws IOException, InterruptedException {
+    Optional<String> choice =
+        candidates()
+            .filter(node -> !victims.contains(node))
+            .filter(n -> status.canSpare(Stream.concat(lostData.stream(), Stream.of(n)).toList()))
+            .findFirst();
+    if (choice.isEmpty()) {
+      return;
+    }
+    String node = choice.orElseThrow();
+    lostData.add(node);
+    NodeFolder files = cluster.files(node);
+    NodeFolder backup = cluster.backup(node);
+    boolean freshBackup = random.nextBoolean() || !Files.exists(backup.path());
+    if (fault == Fault.ROLLBACK && freshBackup) {
+      cluster.pause(node, true);
+      backup.copyFrom(files);
+      cluster.pause(node, false);
+      Thread.sleep(Duration.ofSeconds(3));
+    }
+    cluster.kill(List.of(node));
+    String detail = "";
+    switch (fault) {
+      case EMPTY_DISK -> files.empty();
+      case ROLLBACK -> files.copyFrom(backup);
+      default -> detail = " " + files.damage(random.split(), fault == Fault.CUT_SHORT);
+    }
+    hit(fault, List.of(node), detail);
+    // Left down, it meets the next fault, such as a cold start, before it has caught up.
+    if (random.nextBoolean()) {
+      cluster.start(List.of(node));
+    }
+    cures.addFirst(() -> cluster.start(List.of(node)));
+  }
+
+  private void crashAll(Fault fault) throws IOException, InterruptedException {
+    List<String> nodes = status.names();
+    victims.addAll(nodes);
+    log.accept(fault.label());
+    cluster.kill(nodes);
+    if (fault == Fault.POWER_CUT) {
+      for (String node : nodes) {
+        cluster.disk(node).losePower();
+      }
+    }
+    cures.addFirst(() -> cluster.start(nodes));
+  }
+
+  /**
+   * A gateway dies with writes at every step, and what it had sent stays in the network while each
+   * voter of a shard in turn loses its disk and catches up. Then the old messages arrive.
+   */
+  private void lateCommit() throws IOException, InterruptedException {
+    String gateway = hit(Fault.LATE_COMMIT, any(status.withRole("gateway")));
+    Rule slow = new Rule((from, _) -> from.equals(gateway), false, 150, 0);
+    cluster.links().add(slow);
+    Thread.sleep(Duration.ofSeconds(2));
+    cures.add(cluster.links().holdOpenConnections(gateway)::run);
+    cluster.links().remove(slow);
+    cluster.kill(List.of(gateway));
+    cluster.start(List.of(gateway));
+    for (String voter : status.voters(any(status.shards()))) {
+      Nemesis.awaitReady(cluster);
+      if (status.canSpare(List.of(voter))) {
+        hit(Fault.EMPTY_DISK, voter);
+        cluster.kill(List.of(voter));
+        cluster.files(voter).empty();
+        cluster.start(List.of(voter));
+      }
+    }
+    Nemesis.awaitReady(cluster);
+  }
+
+  private void impose(Rule rule) {
+    cluster.links().add(rule);
+    cures.add(() -> cluster.links().remove(rule));
+  }
+
+  private static BiPredicate<String, String> touching(String node) {
+    return (from, to) -> from.equals(node) || to.equals(node);
+  }
+
+  /** Every node in a random order, those of one random role first. */
+  private Stream<String> candidates() {
+    return Stream.concat(
+        shuffled(status.withRole(any(ROLES))).stream(), shuffled(status.names()).stream());
+  }
+
+  private String victim() {
+    List<String> nodes = candidates().toList();
+    return nodes.stream().filter(n -> !victims.contains(n)).findFirst().orElse(nodes.getFirst());
+  }
+
+  private String hit(Fault fault, String node) {
+    hit(fault, List.of(node), "");
+    return node;
+  }
+
+  private void hit(Fault fault, List<String> nodes, String detail) {
+    victims.addAll(nodes);
+    log.accept(fault.label() + " " + String.join(",", nodes) + detail);
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private List<String> shuffled(List<String> nodes) {
+    List<String> copy = new ArrayList<>(nodes);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.hindsight.faults.inject;
+
+import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.RunClock;
+import dev.hindsight.faults.load.Workload;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Runs episodes of faults one after another, and waits for the cluster to recover from each. */
+public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintStream progress) {
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+  private static final int MAX_COMPANIONS = 2;
+
+  /**
+   * Each kind leads an episode once, in an order that the seed gives, before any leads again. It
+   * stops early if the cluster does not recover, since more faults could exceed the fault model.
+   */
+  public List<Episode> run(List<Fault> kinds, long seed, Duration duration)
+      throws IOException, InterruptedException {
+    SplittableRandom seeds = new SplittableRandom(seed);
+    List<Fault> companions = kinds.stream().filter(kind -> !kind.runsAlone()).toList();
+    List<Fault> deck = new ArrayList<>();
+    List<Episode> episodes = new ArrayList<>();
+    long end = clock.micros() + duration.toMillis() * 1000;
+    Thread.sleep(Duration.ofSeconds(3));
+    while (clock.micros() < end) {
+      SplittableRandom random = seeds.split();
+      if (deck.isEmpty()) {
+        deck.addAll(kinds);
+        Collections.shuffle(deck, random);
+      }
+      List<Fault> faults = new ArrayList<>(List.of(deck.removeLast()));
+      while (!faults.getFirst().runsAlone()
+          && faults.size() <= MAX_COMPANIONS
+          && random.nextInt(5) < 2) {
+        faults.add(companions.get(random.nextInt(companions.size())));
+      }
+      // Once all nodes are down, no other fault has anything to hit.
+      faults.sort(Comparator.comparing(kind -> kind == Fault.CRASH_ALL || kind == Fault.POWER_CUT));
+      episodes.add(episode(faults, random));
+      if (!episodes.getLast().problems().isEmpty()) {
+        break;
+      }
+      Thread.sleep(random.nextInt(500, 2000));
+    }
+    return episodes;
+  }
+
+  private Episode episode(List<Fault> faults, SplittableRandom random)
+      throws IOException, InterruptedException {
+    List<String> names = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    Consumer<String> log =
+        name -> {
+          names.add(name);
+          say(name);
+        };
+    Status status = cluster.status();
+    Injection injection = new Injection(cluster, workload, status, random, log);
+    long start = clock.micros();
+    long healed = start;
+    try {
+      requireRunning(status);
+      try {
+        for (Fault fault : faults) {
+          injection.inject(fault);
+          Thread.sleep(random.nextInt(1500));
+        }
+        Thread.sleep(random.nextInt(4) == 0 ? random.nextInt(15_000) : random.nextInt(1000, 5000));
+      } finally {
+        healed = clock.micros();
+        injection.heal();
+      }
+      awaitReady(cluster);
+      awaitService();
+      say("  recovered");
+    } catch (IOException failure) {
+      problems.add(String.valueOf(failure.getMessage()));
+      say("  NOT RECOVERED: " + failure.getMessage());
+    }
+    return new Episode(
+        names,
+        start,
+        healed,
+        clock.micros(),
+        injection.outage(),
+        injection.gatewaysHit(),
+        problems);
+  }
+
+  private static void requireRunning(Status status) throws IOException {
+    List<String> dead = status.names(node -> node.state().equals("stopped"));
+    if (!dead.isEmpty()) {
+      throw new IOException(dead + " stopped unasked");
+    }
+  }
+
+  static void awaitReady(Cluster cluster) throws IOException, InterruptedException {
+    long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
+    while (true) {
+      Status status = cluster.status();
+      requireRunning(status);
+      List<String> waiting =
+          status.nodes().stream()
+              .filter(node -> !node.state().equals("ready"))
+              .map(node -> node.name() + " is " + node.state() + " " + node.waitingFor())
+              .toList();
+      if (waiting.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() > giveUp) {
+        throw new IOException("after " + RECOVERY_LIMIT.toSeconds() + " s, " + waiting);
+      }
+      Thread.sleep(700);
+    }
+  }
+
+  private void awaitService() throws IOException, InterruptedException {
+    long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
+    for (var failure = workload.probe(); failure.isPresent(); failure = workload.probe()) {
+      if (System.nanoTime() > giveUp) {
+        throw new IOException("all nodes are ready, but " + failure.orElseThrow().describe());
+      }
+      Thread.sleep(300);
+    }
+  }
+
+  private void say(String text) {
+    progress.printf(
+        Locale.ROOT, "%tT %6.1f s  %s%n", System.currentTimeMillis(), clock.micros() / 1e6, text);
+  }
+}

@@ -1,0 +1,179 @@
+package dev.hindsight.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.RunClock;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP client. It sends each request once, and turns whatever happens into an exchange. */
+public final class Gateways implements AutoCloseable {
+  private static final int DEADLINE_SECONDS = 10;
+  private static final int PATIENCE_SECONDS = 2 * DEADLINE_SECONDS;
+  private static final int CROWDED_REQUESTS = 30;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Takes the lines of a successful response. */
+  interface Lines {
+    void accept(String line) throws InterruptedException;
+  }
+
+  record Reply(Exchange exchange, String planSource) {}
+
+  private final List<URI> addresses;
+  private final @Nullable String token;
+  private final RunClock clock;
+  private final HttpClient client;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicIntegerArray inFlight;
+
+  public Gateways(
+      List<URI> addresses, @Nullable String token, @Nullable Path authority, RunClock clock)
+      throws IOException, GeneralSecurityException {
+    this.addresses = addresses;
+    this.token = token;
+    this.clock = clock;
+    inFlight = new AtomicIntegerArray(addresses.size());
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(DEADLINE_SECONDS))
+            .sslContext(authority == null ? SSLContext.getDefault() : trusting(authority))
+            .executor(threads)
+            .build();
+  }
+
+  private static SSLContext trusting(Path authority) throws IOException, GeneralSecurityException {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (InputStream pem = Files.newInputStream(authority)) {
+      trusted.setCertificateEntry(
+          "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
+  }
+
+  int count() {
+    return addresses.size();
+  }
+
+  /** Any gateway, unless it has stopped answering and another has not. */
+  int choose() {
+    int first = ThreadLocalRandom.current().nextInt(count());
+    return IntStream.range(first, first + count())
+        .map(index -> index % count())
+        .filter(gateway -> inFlight.get(gateway) < CROWDED_REQUESTS)
+        .findFirst()
+        .orElse(first);
+  }
+
+  /**
+   * Sends one request.
+   *
+   * @param target the path and parameters, ending with ? or &amp;
+   * @param headers names and values
+   */
+  Reply post(int gateway, String target, List<String> headers, String body, Lines lines)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(
+                addresses.get(gateway).resolve(target + "timeout=" + DEADLINE_SECONDS))
+            .headers(headers.toArray(String[]::new))
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    inFlight.incrementAndGet(gateway);
+    long start = clock.micros();
+    Future<Reply> reply = threads.submit(() -> exchange(request.build(), start, gateway, lines));
+    try {
+      return reply.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException silence) {
+      return failed(start, gateway, 0, Exchange.SILENT, "");
+    } catch (ExecutionException failure) {
+      String code =
+          switch (failure.getCause()) {
+            case ConnectException _, HttpConnectTimeoutException _ -> Exchange.NO_CONNECTION;
+            case IOException _ -> Exchange.BROKEN;
+            case null, default -> Exchange.MALFORMED;
+          };
+      return failed(start, gateway, 0, code, String.valueOf(failure.getCause()));
+    } finally {
+      reply.cancel(true);
+      inFlight.decrementAndGet(gateway);
+    }
+  }
+
+  private Reply exchange(HttpRequest request, long start, int gateway, Lines lines)
+      throws IOException, InterruptedException {
+    HttpResponse<InputStream> response =
+        client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+    Function<String, String> header = name -> response.headers().firstValue(name).orElse("");
+    int status = response.statusCode();
+    try (var body = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+      if (status == 200) {
+        for (String line = body.readLine(); line != null; line = body.readLine()) {
+          lines.accept(line);
+        }
+        long version = Long.parseLong(header.apply("Hindsight-Version"));
+        return new Reply(
+            new Exchange(start, clock.micros(), gateway, status, "", "", version),
+            header.apply("Hindsight-Plan-Source"));
+      }
+      String text = body.readAllAsString();
+      if (!header.apply("Content-Type").startsWith("application/problem+json")
+          || (status == 429 && header.apply("Retry-After").isEmpty())) {
+        return failed(start, gateway, 0, Exchange.MALFORMED, status + " " + text);
+      }
+      JsonNode problem = JSON.readTree(text);
+      return failed(
+          start, gateway, status, problem.path("code").asText(), problem.path("detail").asText());
+    }
+  }
+
+  private Reply failed(long start, int gateway, int status, String code, String detail) {
+    return new Reply(new Exchange(start, clock.micros(), gateway, status, code, detail, 0), "");
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.hindsight.faults.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Digest;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.model.Effects;
+import dev.hindsight.faults.model.Requests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Sends single reads and writes, from any thread, and keeps the record of all. */
+final class Recorder {
+  private static final int MAX_ATTEMPTS = 4;
+  private static final int ROWS_BEFORE_DAWDLING = 500;
+  private static final List<String> QUERY_HEADERS =
+      List.of("Content-Type", "application/sparql-query", "Accept", "text/csv");
+
+  /** When a write is sent again. */
+  enum Repeat {
+    NEVER,
+    UNTIL_ACKNOWLEDGED,
+    ALSO_AFTER_ACKNOWLEDGED
+  }
+
+  private final Gateways gateways;
+  private final Requests requests;
+  private final AtomicLong writeIds = new AtomicLong();
+  private final Collection<Read> reads = new ConcurrentLinkedQueue<>();
+  private final Collection<Write> writes = new ConcurrentLinkedQueue<>();
+
+  Recorder(Gateways gateways, Requests requests) {
+    this.gateways = gateways;
+    this.requests = requests;
+  }
+
+  /** A scan is read slowly, so that faults land in the middle of it. */
+  Exchange read(int gateway, View view, Mode mode) throws InterruptedException {
+    String target =
+        switch (mode) {
+          case DEFAULT -> "/sparql?";
+          case UNCACHED -> "/sparql?cache=off&";
+          case BASELINE -> "/sparql?cache=off&planner=baseline&";
+        };
+    AtomicReference<Digest> answer = new AtomicReference<>(Digest.NONE);
+    AtomicLong lines = new AtomicLong();
+    Gateways.Reply reply =
+        gateways.post(
+            gateway,
+            target,
+            QUERY_HEADERS,
+            requests.query(view),
+            line -> {
+              long number = lines.getAndIncrement();
+              if (number > 0) {
+                Digest row = Effects.ofRow(view, line.replace(requests.prefix(), ""));
+                answer.accumulateAndGet(row, Digest::plus);
+              }
+              if (number == ROWS_BEFORE_DAWDLING && view.equals(View.SCAN)) {
+                Thread.sleep(Duration.ofSeconds(1));
+              }
+            });
+    reads.add(
+        new Read(view, mode, reply.exchange(), reply.planSource(), requireNonNull(answer.get())));
+    return reply.exchange();
+  }
+
+  Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
+    long id = writeIds.incrementAndGet();
+    String target =
+        switch (change) {
+          case Change.Load _ -> "/load?";
+          case Change.Unload _ -> "/load?delete=true&";
+          default -> "/update?";
+        };
+    String type = target.startsWith("/load") ? "application/n-quads" : "application/sparql-update";
+    List<String> headers = new ArrayList<>(List.of("Content-Type", type));
+    if (repeat != Repeat.NEVER) {
+      headers.addAll(List.of("Idempotency-Key", requests.prefix() + id));
+    }
+    String body = requests.body(id, change);
+    List<Exchange> attempts = new ArrayList<>();
+    int acknowledgementsWanted = repeat == Repeat.ALSO_AFTER_ACKNOWLEDGED ? 2 : 1;
+    for (int gateway = firstGateway; ; gateway = gateways.choose()) {
+      attempts.add(gateways.post(gateway, target, headers, body, _ -> {}).exchange());
+      if (repeat == Repeat.NEVER
+          || attempts.size() == MAX_ATTEMPTS
+          || attempts.stream().filter(Exchange::succeeded).count() == acknowledgementsWanted) {
+        break;
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextInt(1000 * attempts.size()));
+    }
+    Write write = new Write(id, change, List.copyOf(attempts));
+    writes.add(write);
+    return write;
+  }
+
+  /** Every receipt, or null if the query fails. */
+  @Nullable List<String> receipts() throws InterruptedException {
+    Collection<String> lines = new ConcurrentLinkedQueue<>();
+    String query = requests.receipts();
+    Gateways.Reply reply =
+        gateways.post(gateways.choose(), "/sparql?cache=off&", QUERY_HEADERS, query, lines::add);
+    return reply.exchange().succeeded() ? lines.stream().skip(1).toList() : null;
+  }
+
+  List<Read> reads() {
+    return List.copyOf(reads);
+  }
+
+  List<Write> writes() {
+    return List.copyOf(writes);
+  }
+}

@@ -1,0 +1,243 @@
+package dev.hindsight.faults.load;
+
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Change.Range;
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.RunClock;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.load.Recorder.Repeat;
+import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Requests;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The open-loop mix of reads and writes. */
+public final class Workload implements AutoCloseable {
+  private static final int FIRST_ENTRIES = 12_000;
+  private static final int BULK_ENTRIES = 2_000;
+  private static final int KEPT_LOADS = 3;
+  private static final int KEPT_SMALL_RANGES = 100;
+  private static final int MAX_OPEN_PER_STREAM = 400;
+  private static final int SURGE_QUERIES = 600;
+  private static final long GROUP_MICROS = 3_000_000;
+  private static final long LAST_READ_MICROS = 180_000_000;
+
+  private final Gateways gateways;
+  private final Requests requests;
+  private final Recorder recorder;
+  private final RunClock clock;
+  private final SplittableRandom seeds;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Thread> streams = new ArrayList<>();
+  private final AtomicLong nextEntry = new AtomicLong(1);
+
+  // Only acknowledged ranges are removed, each by one write, which makes effects commute.
+  private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
+  private final Queue<Range> loads = new LinkedBlockingQueue<>();
+  private volatile long latestEntry = 1;
+
+  public Workload(Gateways gateways, List<String> stores, RunClock clock, long seed) {
+    this.gateways = gateways;
+    this.clock = clock;
+    String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    requests = new Requests("http://faults.example/" + run + "/", stores);
+    recorder = new Recorder(gateways, requests);
+    seeds = new SplittableRandom(seed);
+  }
+
+  /** Writes the first data, and starts the streams of requests. */
+  public void start(double readsPerSecond, double writesPerSecond)
+      throws IOException, InterruptedException {
+    for (Change change : List.of(new Change.Setup(), new Change.Load(fresh(FIRST_ENTRIES)))) {
+      Write write = recorder.write(0, change, Repeat.UNTIL_ACKNOWLEDGED);
+      if (write.acknowledgement().isEmpty()) {
+        throw new IOException(
+            "could not write the first data: " + write.attempts().getLast().describe());
+      }
+    }
+    stream(readsPerSecond, this::read);
+    stream(writesPerSecond, this::write);
+    stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
+    stream(0.25, this::bulk);
+  }
+
+  private void stream(double perSecond, Function<SplittableRandom, Callable<?>> next) {
+    SplittableRandom random = seeds.split();
+    Semaphore room = new Semaphore(MAX_OPEN_PER_STREAM);
+    Runnable pace =
+        () -> {
+          try {
+            for (double due = clock.micros(); ; due += 1e6 * random.nextExponential() / perSecond) {
+              TimeUnit.MICROSECONDS.sleep(Math.max(1, Math.round(due) - clock.micros()));
+              if (room.tryAcquire()) {
+                Callable<?> request = next.apply(random.split());
+                threads.submit(
+                    () -> {
+                      try {
+                        return request.call();
+                      } finally {
+                        room.release();
+                      }
+                    });
+              }
+            }
+          } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    streams.add(Thread.ofPlatform().daemon().start(pace));
+  }
+
+  private Callable<?> read(SplittableRandom random) {
+    // The popular topics are not the large ones.
+    long popular = (long) (Entries.TOPICS * Math.pow(random.nextDouble(), 4)) * 37 + 111;
+    long topic = random.nextInt(4) == 0 ? Entries.topic(latestEntry) : popular % Entries.TOPICS;
+    View view =
+        switch (random.nextInt(10)) {
+          case 0, 1, 2 -> new View(Shape.JOIN, topic);
+          case 3, 4 -> new View(Shape.PARTS, topic);
+          case 5 -> new View(Shape.COUNT, popular % Entries.SOURCES);
+          case 6, 7 -> new View(Shape.ENTRY, latestEntry);
+          case 8 -> View.BALANCES;
+          default ->
+              new View(
+                  Shape.CELL, random.nextBoolean() ? group() : random.nextInt(Entries.FIRST_GROUP));
+        };
+    Mode mode =
+        random.nextBoolean() ? Mode.DEFAULT : random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
+    return () -> recorder.read(gateways.choose(), view, mode);
+  }
+
+  private int group() {
+    return Entries.FIRST_GROUP + (int) (clock.micros() / GROUP_MICROS);
+  }
+
+  private Callable<?> write(SplittableRandom random) {
+    int first = random.nextInt(Entries.ACCOUNTS);
+    int second = (first + random.nextInt(1, Entries.ACCOUNTS)) % Entries.ACCOUNTS;
+    Change change =
+        switch (random.nextInt(10)) {
+          case 0, 1 -> new Change.Transfer(first, second, random.nextInt(1, 15));
+          case 2 -> new Change.Increment(Entries.ACCOUNTS + random.nextInt(Entries.COUNTERS));
+          case 3 -> new Change.Audit(first, second);
+          case 4 -> new Change.Enlist(group());
+          default ->
+              new Change.Swap(fresh(random.nextInt(1, 4)), oldest(smallRanges, KEPT_SMALL_RANGES));
+        };
+    return send(change, random);
+  }
+
+  private Callable<?> bulk(SplittableRandom random) {
+    Range old = oldest(loads, KEPT_LOADS);
+    return send(
+        old.count() > 0 ? new Change.Unload(old) : new Change.Load(fresh(BULK_ENTRIES)), random);
+  }
+
+  private Callable<?> send(Change change, SplittableRandom random) {
+    Repeat repeat =
+        random.nextBoolean()
+            ? Repeat.NEVER
+            : random.nextInt(4) > 0 ? Repeat.UNTIL_ACKNOWLEDGED : Repeat.ALSO_AFTER_ACKNOWLEDGED;
+    return () -> {
+      Write write = recorder.write(gateways.choose(), change, repeat);
+      if (write.acknowledgement().isPresent()) {
+        if (change instanceof Change.Swap(Range added, Range removed)) {
+          smallRanges.add(added);
+          latestEntry = removed.count() > 0 && added.count() == 1 ? removed.first() : added.first();
+        } else if (change instanceof Change.Load(Range added)) {
+          loads.add(added);
+          latestEntry = added.first();
+        }
+      }
+      return write;
+    };
+  }
+
+  private Range fresh(int count) {
+    return new Range(nextEntry.getAndAdd(count), count);
+  }
+
+  private static Range oldest(Queue<Range> ranges, int kept) {
+    return ranges.size() > kept ? ranges.remove() : Range.EMPTY;
+  }
+
+  /** Sends far more large queries at once than the cluster can serve, and waits for all. */
+  public void surge() throws InterruptedException {
+    View largest = new View(Shape.PARTS, 0);
+    Callable<Exchange> query = () -> recorder.read(gateways.choose(), largest, Mode.UNCACHED);
+    threads.invokeAll(Collections.nCopies(SURGE_QUERIES, query));
+  }
+
+  /** Tries a wide write and a wide query on each gateway, and gives the first failure. */
+  public Optional<Exchange> probe() throws InterruptedException {
+    for (int gateway = 0; gateway < gateways.count(); gateway++) {
+      Change wide = new Change.Swap(fresh(12), Range.EMPTY);
+      Exchange exchange = recorder.write(gateway, wide, Repeat.NEVER).attempts().getLast();
+      if (exchange.succeeded()) {
+        exchange = recorder.read(gateway, new View(Shape.PARTS, 20), Mode.UNCACHED);
+      }
+      if (!exchange.succeeded()) {
+        return Optional.of(exchange);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Stops the streams, waits for open requests, and reads everything back. */
+  public History finish(boolean faultsKnown, List<Episode> episodes) throws InterruptedException {
+    for (Thread stream : streams) {
+      stream.interrupt();
+      stream.join();
+    }
+    threads.close();
+    Deque<View> unread = new ArrayDeque<>(List.of(View.SCAN, View.BALANCES));
+    IntStream.range(0, Entries.TOPICS).forEach(topic -> unread.add(new View(Shape.PARTS, topic)));
+    IntStream.range(0, Entries.SOURCES).forEach(key -> unread.add(new View(Shape.COUNT, key)));
+    List<String> receipts = null;
+    long giveUp = clock.micros() + LAST_READ_MICROS;
+    while (receipts == null && clock.micros() < giveUp) {
+      while (!unread.isEmpty()
+          && recorder.read(gateways.choose(), unread.getFirst(), Mode.UNCACHED).succeeded()) {
+        unread.removeFirst();
+      }
+      // Last of all: a write that has no receipt by now is in none of the answers.
+      receipts = unread.isEmpty() ? recorder.receipts() : null;
+      Thread.sleep(100);
+    }
+    return new History(
+        requests.stores(),
+        recorder.reads(),
+        recorder.writes(),
+        faultsKnown,
+        episodes,
+        receipts,
+        clock.micros());
+  }
+
+  @Override
+  public void close() {
+    streams.forEach(Thread::interrupt);
+    threads.shutdownNow();
+  }
+}

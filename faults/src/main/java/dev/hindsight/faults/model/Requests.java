@@ -1,0 +1,173 @@
+package dev.hindsight.faults.model;
+
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Change.Range;
+import dev.hindsight.faults.history.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The text of queries and writes. Every write but a bulk delete also inserts a receipt: a fresh
+ * blank node with the write's id and the values that it read. A write applied twice leaves two.
+ *
+ * @param prefix begins every IRI, and keeps this run apart from other data in the stores
+ */
+public record Requests(String prefix, List<String> stores) {
+  private record Quad(int store, String triple) {}
+
+  public String query(View view) {
+    long key = view.key();
+    return switch (view.shape()) {
+      case JOIN ->
+          expand(
+              "SELECT ?e ?label {?e <~about> <~topic/%d>; <~cites> ?s. ?s <~label> ?label}"
+                  .formatted(key));
+      case PARTS ->
+          expand(
+              """
+              SELECT ?e ?s (STRLEN(?note) AS ?length) {?e <~about> <~topic/%d>
+                OPTIONAL {?e <~cites> ?s} OPTIONAL {?e <~note> ?note}}"""
+                  .formatted(key));
+      case COUNT ->
+          expand("SELECT (COUNT(*) AS ?n) {?e <~cites> <~source/%d>; <~about> ?t}".formatted(key));
+      case ENTRY -> expand("SELECT ?p ?o {<~entry/%d> ?p ?o}".formatted(key));
+      case SCAN -> expand("SELECT ?e ?note {?e <~note> ?note}");
+      case BALANCES -> expand("SELECT ?cell ?value {?cell <~value> ?value}");
+      case CELL ->
+          expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
+    };
+  }
+
+  public String receipts() {
+    return expand("SELECT ?text {?receipt <~receipt> ?text}");
+  }
+
+  /** A SPARQL update, or N-Quads for a bulk load or delete. */
+  public String body(long id, Change change) {
+    int home = (int) (id % stores.size());
+    Quad receipt = new Quad(home, "_:r <~receipt> \"" + id + "\"");
+    return expand(
+        switch (change) {
+          case Change.Setup _ -> "INSERT DATA " + block(with(receipt, setup()));
+          case Change.Swap(Range added, Range removed) ->
+              (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
+                  + ("INSERT DATA " + block(with(receipt, quads(added))));
+          case Change.Load(Range added) -> lines(with(receipt, quads(added)));
+          case Change.Unload(Range removed) -> lines(quads(removed));
+          case Change.Transfer(int from, int to, int amount) ->
+              conditional(
+                  id,
+                  List.of(cell(from, "?a"), cell(to, "?b")),
+                  List.of(cell(from, "?newA"), cell(to, "?newB")),
+                  """
+                  %s. %s BIND(IF(?a >= %d, %d, 0) AS ?moved)
+                  BIND(?a - ?moved AS ?newA) BIND(?b + ?moved AS ?newB)"""
+                      .formatted(value(from, "?a"), value(to, "?b"), amount, amount),
+                  "STR(?a), ' ', STR(?b)");
+          case Change.Increment(int counter) ->
+              conditional(
+                  id,
+                  List.of(cell(counter, "?a")),
+                  List.of(cell(counter, "?newA")),
+                  value(counter, "?a") + " BIND(?a + 1 AS ?newA)",
+                  "STR(?a)");
+          case Change.Audit(int first, int second) ->
+              conditional(
+                  id,
+                  List.of(),
+                  List.of(),
+                  value(first, "?a") + ". " + value(second, "?b"),
+                  "STR(?a), ' ', STR(?b)");
+          case Change.Enlist(int group) ->
+              conditional(
+                  id,
+                  List.of(),
+                  List.of(new Quad(home, member(group, "<~write/" + id + ">"))),
+                  "{" + size(group) + "}",
+                  "STR(?a)");
+        });
+  }
+
+  private String conditional(
+      long id, List<Quad> deleted, List<Quad> inserted, String where, String seen) {
+    Quad receipt = new Quad((int) (id % stores.size()), "_:r <~receipt> ?text");
+    return "%sINSERT %s WHERE {%s BIND(CONCAT('%d ', %s) AS ?text)}"
+        .formatted(
+            deleted.isEmpty() ? "" : "DELETE " + block(deleted) + " ",
+            block(with(receipt, inserted)),
+            where,
+            id,
+            seen);
+  }
+
+  private static String value(long cell, String value) {
+    return "<~cell/" + cell + "> <~value> " + value;
+  }
+
+  private static Quad cell(int cell, String value) {
+    return new Quad(cell, value(cell, value));
+  }
+
+  private static String member(long group, String member) {
+    return "<~cell/" + group + "> <~member" + group + "> " + member;
+  }
+
+  private static String size(long group) {
+    return "SELECT (COUNT(*) AS ?a) {" + member(group, "?member") + "}";
+  }
+
+  private static List<Quad> setup() {
+    List<Quad> quads = new ArrayList<>();
+    for (int source = 0; source < Entries.SOURCES; source++) {
+      quads.add(
+          new Quad(0, "<~source/%d> <~label> \"%s\"".formatted(source, Entries.label(source))));
+    }
+    for (int cell = 0; cell < Entries.FIRST_GROUP; cell++) {
+      quads.add(cell(cell, String.valueOf(Entries.OPENING_BALANCE)));
+    }
+    return quads;
+  }
+
+  /** An entry's triples go to different stores, and every fifth topic triple to two. */
+  private static List<Quad> quads(Range range) {
+    List<Quad> quads = new ArrayList<>();
+    for (long entry = range.first(); entry < range.first() + range.count(); entry++) {
+      String subject = "<~entry/" + entry + "> ";
+      String about = subject + "<~about> <~topic/" + Entries.topic(entry) + ">";
+      int shift = (int) (entry % 2);
+      quads.add(new Quad(shift, about));
+      if (entry % 5 == 0) {
+        quads.add(new Quad(1 - shift, about));
+      }
+      quads.add(new Quad(1 + shift, subject + "<~cites> <~source/" + Entries.source(entry) + ">"));
+      quads.add(new Quad(2 + shift, subject + "<~note> \"" + Entries.note(entry) + "\""));
+    }
+    return quads;
+  }
+
+  private static List<Quad> with(Quad receipt, List<Quad> quads) {
+    return Stream.concat(quads.stream(), Stream.of(receipt)).toList();
+  }
+
+  private String graph(Quad quad) {
+    return "<urn:store:" + stores.get(quad.store() % stores.size()) + ">";
+  }
+
+  private String block(List<Quad> quads) {
+    return quads.stream()
+        .map(quad -> "GRAPH " + graph(quad) + " {" + quad.triple() + "}")
+        .collect(Collectors.joining("\n", "{", "}"));
+  }
+
+  private String lines(List<Quad> quads) {
+    return quads.stream()
+        .map(quad -> quad.triple() + " " + graph(quad) + " .\n")
+        .collect(Collectors.joining());
+  }
+
+  private String expand(String text) {
+    return text.replace("~", prefix);
+  }
+}
