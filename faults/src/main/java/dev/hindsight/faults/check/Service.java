@@ -51,13 +51,18 @@ record Service(History history, Verdict verdict) {
   }
 
   private boolean isExplicit(Exchange failure, boolean isQuery) {
-    return switch (failure.code()) {
-      case Exchange.NO_CONNECTION, Exchange.BROKEN, Exchange.SILENT, "OVERLOADED" -> true;
-      case Exchange.NOT_APPLIED, Exchange.OUTCOME_UNKNOWN, "CONFLICT" -> !isQuery;
-      case "STORE_UNREACHABLE" ->
-          isQuery && history.stores().stream().anyMatch(failure.detail()::contains);
-      case "LEDGER_UNREACHABLE", "DEADLINE", "VERSION_GONE", "NOT_READY" -> isQuery;
-      default -> false;
-    };
+    if (failure.status() == 0) {
+      return !failure.code().equals(Exchange.MALFORMED);
+    }
+    boolean namesCause =
+        switch (failure.code()) {
+          case "STORE_UNREACHABLE" ->
+              history.stores().stream().anyMatch(failure.detail()::contains);
+          case "LEDGER_UNREACHABLE", "DEADLINE", "VERSION_GONE", "NOT_READY", "OVERLOADED" -> true;
+          case Exchange.NOT_APPLIED, Exchange.OUTCOME_UNKNOWN -> !isQuery;
+          default -> false;
+        };
+    return namesCause
+        && (isQuery || failure.refused() || failure.outcome().equals(Exchange.OUTCOME_UNKNOWN));
   }
 }

@@ -7,10 +7,18 @@ import java.util.Locale;
  *
  * @param status the HTTP status, or 0 if no whole response came
  * @param code the error's code, one of this class's constants if the status is 0, or empty
+ * @param outcome what a failed write was told about its fate, or empty
  * @param version the {@code Hindsight-Version} of a success
  */
 public record Exchange(
-    long start, long end, int gateway, int status, String code, String detail, long version) {
+    long start,
+    long end,
+    int gateway,
+    int status,
+    String code,
+    String outcome,
+    String detail,
+    long version) {
   /** No connection was made, so nothing was sent. */
   public static final String NO_CONNECTION = "(no connection)";
 
@@ -32,7 +40,7 @@ public record Exchange(
 
   /** For a write: whether the client may conclude that this attempt did nothing. */
   public boolean refused() {
-    return code.equals(NOT_APPLIED) || code.equals(NO_CONNECTION) || status / 100 == 4;
+    return outcome.equals(NOT_APPLIED) || code.equals(NO_CONNECTION);
   }
 
   public long micros() {
@@ -40,7 +48,8 @@ public record Exchange(
   }
 
   public String describe() {
-    String result = succeeded() ? "version " + version : status + " " + code + " " + detail;
+    String result =
+        succeeded() ? "version " + version : status + " " + code + " " + outcome + " " + detail;
     return String.format(
         Locale.ROOT, "%.3f-%.3f s, gateway %d: %s", start / 1e6, end / 1e6, gateway, result);
   }

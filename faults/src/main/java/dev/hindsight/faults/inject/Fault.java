@@ -20,6 +20,7 @@ public enum Fault {
   ROLLBACK,
   FLIP,
   CUT_SHORT,
+  ROT,
   GATEWAY,
   LATE_COMMIT,
   STORE_DOWN,

@@ -114,7 +114,7 @@ final class Injection {
           Thread.sleep(50);
         }
       }
-      case EMPTY_DISK, ROLLBACK, FLIP, CUT_SHORT -> loseData(fault);
+      case EMPTY_DISK, ROLLBACK, FLIP, CUT_SHORT, ROT -> loseData(fault);
       case CRASH_ALL, POWER_CUT -> crashAll(fault);
       case LATE_COMMIT -> lateCommit();
       case SURGE -> {
@@ -180,6 +180,18 @@ final class Injection {
     String node = choice.orElseThrow();
     lostData.add(node);
     NodeFolder files = cluster.files(node);
+    if (fault == Fault.ROT) {
+      cluster.pause(node, true);
+      hit(fault, List.of(node), " " + files.damage(random.split(), false));
+      cluster.pause(node, false);
+      // Only a start shows from outside that the node has found the damage and caught up.
+      cures.addFirst(
+          () -> {
+            cluster.kill(List.of(node));
+            cluster.start(List.of(node));
+          });
+      return;
+    }
     NodeFolder backup = cluster.backup(node);
     boolean freshBackup = random.nextBoolean() || !Files.exists(backup.path());
     if (fault == Fault.ROLLBACK && freshBackup) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Runs episodes of faults one after another, and waits for the cluster to recover from each. */
 public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintStream progress) {
-  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(120);
+  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final int MAX_COMPANIONS = 2;
 
   /**

@@ -125,7 +125,7 @@ public final class Gateways implements AutoCloseable {
     try {
       return reply.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException silence) {
-      return failed(start, gateway, 0, Exchange.SILENT, "");
+      return failed(start, gateway, Exchange.SILENT, "");
     } catch (ExecutionException failure) {
       String code =
           switch (failure.getCause()) {
@@ -133,7 +133,7 @@ public final class Gateways implements AutoCloseable {
             case IOException _ -> Exchange.BROKEN;
             case null, default -> Exchange.MALFORMED;
           };
-      return failed(start, gateway, 0, code, String.valueOf(failure.getCause()));
+      return failed(start, gateway, code, String.valueOf(failure.getCause()));
     } finally {
       reply.cancel(true);
       inFlight.decrementAndGet(gateway);
@@ -153,22 +153,31 @@ public final class Gateways implements AutoCloseable {
         }
         long version = Long.parseLong(header.apply("Hindsight-Version"));
         return new Reply(
-            new Exchange(start, clock.micros(), gateway, status, "", "", version),
+            new Exchange(start, clock.micros(), gateway, status, "", "", "", version),
             header.apply("Hindsight-Plan-Source"));
       }
       String text = body.readAllAsString();
       if (!header.apply("Content-Type").startsWith("application/problem+json")
           || (status == 429 && header.apply("Retry-After").isEmpty())) {
-        return failed(start, gateway, 0, Exchange.MALFORMED, status + " " + text);
+        return failed(start, gateway, Exchange.MALFORMED, status + " " + text);
       }
       JsonNode problem = JSON.readTree(text);
-      return failed(
-          start, gateway, status, problem.path("code").asText(), problem.path("detail").asText());
+      return new Reply(
+          new Exchange(
+              start,
+              clock.micros(),
+              gateway,
+              status,
+              problem.path("code").asText(),
+              problem.path("outcome").asText(),
+              problem.path("detail").asText(),
+              0),
+          "");
     }
   }
 
-  private Reply failed(long start, int gateway, int status, String code, String detail) {
-    return new Reply(new Exchange(start, clock.micros(), gateway, status, code, detail, 0), "");
+  private Reply failed(long start, int gateway, String code, String detail) {
+    return new Reply(new Exchange(start, clock.micros(), gateway, 0, code, "", detail, 0), "");
   }
 
   @Override

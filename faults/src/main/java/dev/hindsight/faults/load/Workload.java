@@ -111,7 +111,8 @@ public final class Workload implements AutoCloseable {
 
   private Callable<?> read(SplittableRandom random) {
     // The popular topics are not the large ones.
-    long popular = (long) (Entries.TOPICS * Math.pow(random.nextDouble(), 4)) * 37 + 111;
+    long rank = (long) (Entries.TOPICS * Math.pow(random.nextDouble(), 4));
+    long popular = rank * 37 + 111;
     long topic = random.nextInt(4) == 0 ? Entries.topic(latestEntry) : popular % Entries.TOPICS;
     View view =
         switch (random.nextInt(10)) {
