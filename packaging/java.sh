@@ -51,11 +51,15 @@ run_hindsight() {
   local lib=$1 tuning
   shift
   case ${1:-} in
-    node) tuning="-XX:MaxRAMPercentage=50 -XX:MaxGCPauseMillis=15 -XX:+ExitOnOutOfMemoryError" ;;
-    bench | faults) tuning="-XX:MaxRAMPercentage=40 -XX:MaxGCPauseMillis=10" ;;
-    demo) tuning="-Xmx1500m" ;;
+    node) tuning="-XX:MaxRAMPercentage=50 -XX:+UseZGC -XX:+ExitOnOutOfMemoryError" ;;
+    bench | faults) tuning="-XX:MaxRAMPercentage=25 -XX:+UseZGC" ;;
+    demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" ;;
     *) tuning="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m" ;;
   esac
+  if [[ ${HINDSIGHT_JAVA_OPTIONS:-} == *-XX:+Use*GC* ]]; then
+    tuning=${tuning/-XX:+UseZGC/}
+    tuning=${tuning/-XX:+UseSerialGC/}
+  fi
   # The options are split into words on purpose.
   exec "$JAVA_HOME/bin/java" --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \

@@ -40,8 +40,11 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--edges", paramLabel = "N", description = "The graph's size. Default: 300000.")
   long edges = 300_000;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Queries a second. Default: 100.")
-  double rate = 100;
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Queries a second. Default: 20 a core, up to 100.")
+  double rate = Math.min(100, 20 * Runtime.getRuntime().availableProcessors());
 
   private volatile boolean finished;
 

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.bench.BenchCommand;
 import dev.hindsight.cli.admin.ClusterCommand;
+import dev.hindsight.cli.client.BackupCommand;
 import dev.hindsight.cli.client.ExplainCommand;
 import dev.hindsight.cli.client.ExportCommand;
 import dev.hindsight.cli.client.LoadCommand;
 import dev.hindsight.cli.client.QueriesCommand;
 import dev.hindsight.cli.client.QueryCommand;
+import dev.hindsight.cli.client.RestoreCommand;
 import dev.hindsight.cli.client.ShapesCommand;
 import dev.hindsight.cli.client.StoresCommand;
 import dev.hindsight.cli.client.TokenCommand;
@@ -60,6 +62,8 @@ public final class Main {
             UpdateCommand.class,
             ExplainCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             StoresCommand.class,
             ShapesCommand.class,
             QueriesCommand.class,

@@ -171,7 +171,7 @@ final class Changer implements AutoCloseable {
     }
   }
 
-  private String nameOf(Shard shard) throws IOException {
+  String nameOf(Shard shard) throws IOException {
     Layout layout = operator.layout();
     return layout.store(shard.store()).name() + "/" + numberOf(shard, layout);
   }

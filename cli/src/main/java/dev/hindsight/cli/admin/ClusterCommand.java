@@ -25,7 +25,11 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Replace.class,
       NodeCommands.Drain.class,
       NodeCommands.RemoveNode.class,
-      NodeCommands.Restart.class
+      NodeCommands.Restart.class,
+      RebalanceCommand.class,
+      LedgerCommands.Status.class,
+      LedgerCommands.Resume.class,
+      LedgerCommands.Rebuild.class
     })
 public final class ClusterCommand {
   @Command(

@@ -2,6 +2,7 @@ package dev.hindsight.cli.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,5 +32,6 @@ public final class TextFiles {
     Path draft = Files.createTempFile(folder, ".draft", "");
     Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
   }
 }

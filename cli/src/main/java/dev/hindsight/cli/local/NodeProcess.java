@@ -32,6 +32,7 @@ public final class NodeProcess {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
+          "-XX:MetaspaceSize=128m",
           "-Dio.netty.leakDetection.level=disabled");
 
   private final Path cluster;

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** Shares one machine's cores and memory among a local cluster's processes. */
 record Sizing(ClusterConfig config, int cores, long memoryMib) {
+  private static final long SMALLEST_HEAP_MIB = 256;
+
   static Sizing ofThisMachine(ClusterConfig config) {
     long bytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -36,42 +38,50 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
 
   /** A ceiling, not a reservation. Segments are mapped, so what is not heap caches the data. */
   long heapMib(NodeConfig node) {
-    long total = 0;
-    for (Role role : node.roles()) {
-      long share = memoryMib / config.nodesWith(role).size();
-      total +=
-          switch (role) {
-            case GATEWAY -> Math.clamp(share / 4, 1536, 16 << 10);
-            case REPLICA -> Math.clamp(share * 2 / 5, 256, 8 << 10);
-            case LEDGER -> Math.clamp(share / 16, 512, 2 << 10);
-            case PLANNER -> Math.clamp(share / 32, 256, 1 << 10);
-          };
-    }
-    return total;
+    long largest = node.roles().stream().mapToLong(this::heapMib).max().orElseThrow();
+    return largest + SMALLEST_HEAP_MIB * (node.roles().size() - 1);
+  }
+
+  private long heapMib(Role role) {
+    long share = memoryMib / config.nodesWith(role).size();
+    return switch (role) {
+      case GATEWAY -> Math.clamp(share / 4, 1536, 16 << 10);
+      case REPLICA -> Math.clamp(share * 2 / 5, SMALLEST_HEAP_MIB, 8 << 10);
+      case LEDGER -> Math.clamp(share / 16, 512, 2 << 10);
+      case PLANNER -> Math.clamp(share / 32, SMALLEST_HEAP_MIB, 1 << 10);
+    };
   }
 
   List<String> javaOptions(NodeConfig node) {
     long heapMib = heapMib(node);
-    int loops = loops(node);
+    List<String> extra = config.settings().javaOptions().getOrDefault(mainRole(node), List.of());
     List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
-    if (node.has(Role.GATEWAY)) {
-      options.addAll(
-          List.of(
-              "-XX:+UseG1GC",
-              "-XX:MaxGCPauseMillis=15",
-              "-XX:ParallelGCThreads=" + Math.min(cores, Math.max(2, loops)),
-              "-Xms" + heapMib / 4 + "m"));
-    } else {
-      // Dozens of processes each sizing their thread pools for the whole machine would swamp it.
-      options.addAll(
-          List.of(
-              "-XX:+UseSerialGC",
-              "-Xms64m",
-              "-Xmn32m",
-              "-XX:CICompilerCount=2",
-              "-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, loops))));
+    // The JVM refuses to start with two collectors, or with bounds that contradict each other.
+    if (extra.stream().noneMatch(option -> option.matches("-Xm[sxn].*|-XX:\\+Use\\w+GC"))) {
+      options.addAll(heapShape(node, heapMib));
     }
-    options.addAll(config.settings().javaOptions().getOrDefault(mainRole(node), List.of()));
+    if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add(mustNotPause(node) ? "-XX:+UseZGC" : "-XX:+UseSerialGC");
+    }
+    if (!node.has(Role.GATEWAY)) {
+      // Dozens of processes each sizing their thread pools for the whole machine would swamp it.
+      options.add("-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, loops(node))));
+    }
+    options.addAll(extra);
     return options;
+  }
+
+  /**
+   * A paused replica's queries go to its peers. A gateway's, and the ledger's writes, just wait.
+   */
+  private static boolean mustNotPause(NodeConfig node) {
+    return node.has(Role.GATEWAY) || node.has(Role.LEDGER);
+  }
+
+  /** ZGC fills what it is given, so its soft limit follows the loops, which make the garbage. */
+  private List<String> heapShape(NodeConfig node, long heapMib) {
+    return mustNotPause(node)
+        ? List.of("-XX:SoftMaxHeapSize=" + Math.min(heapMib / 2, 512 + 384L * loops(node)) + "m")
+        : List.of("-Xms" + SMALLEST_HEAP_MIB + "m", "-Xmn32m");
   }
 }

@@ -23,10 +23,12 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,6 +56,7 @@ public final class Node {
   private final List<Supplier<Stream<String>>> waits = new ArrayList<>();
 
   private Supplier<List<ShardStatus>> shards = List::of;
+  private Supplier<Map<Integer, Long>> reads = Map::of;
 
   private Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
     this.config = ClusterConfig.read(configFile);
@@ -148,7 +151,9 @@ public final class Node {
   private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
     ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger));
 
-    FragmentService.start(network, replica);
+    CountedViews counted = new CountedViews(replica);
+    FragmentService.start(network, counted);
+    reads = counted::counts;
     KeyFilterService.start(network, replica);
     shards = replica::status;
     waits.add(
@@ -202,7 +207,9 @@ public final class Node {
         waiting.isEmpty() ? NodeState.READY : NodeState.STARTING,
         waiting,
         life,
-        shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList());
+        shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList(),
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        reads.get());
   }
 
   private <T extends AutoCloseable> T keep(T part) {

@@ -3,6 +3,8 @@ package dev.hindsight.cli.node;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A node's answer on {@link Service#NODE}.
@@ -10,10 +12,17 @@ import java.util.List;
  * @param waitingFor why it is not ready, or the empty string
  * @param life random, and new at each start
  * @param readyShards the shards of which its copy has caught up
+ * @param reads how often queries have opened each shard in this life
  */
-public record NodeReport(NodeState state, String waitingFor, long life, List<Integer> readyShards) {
+public record NodeReport(
+    NodeState state,
+    String waitingFor,
+    long life,
+    List<Integer> readyShards,
+    long cpuNanos,
+    Map<Integer, Long> reads) {
   public static final NodeReport UNREACHABLE =
-      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of());
+      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of());
 
   byte[] encode() {
     return new Encoder()
@@ -21,12 +30,20 @@ public record NodeReport(NodeState state, String waitingFor, long life, List<Int
         .string(waitingFor)
         .fixed(life)
         .list(readyShards, (out, shard) -> out.number(shard))
+        .number(cpuNanos)
+        .list(reads.entrySet(), (out, entry) -> out.number(entry.getKey()).number(entry.getValue()))
         .toBytes();
   }
 
   public static NodeReport decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     return new NodeReport(
-        NodeState.valueOf(in.string()), in.string(), in.fixed(), in.list(Decoder::natural));
+        NodeState.valueOf(in.string()),
+        in.string(),
+        in.fixed(),
+        in.list(Decoder::natural),
+        in.number(),
+        in.list(_ -> Map.entry(in.natural(), in.number())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 }

@@ -115,7 +115,7 @@ class LoadsTest extends OnSmallCluster {
 
   @Test
   void theGraphStoreProtocolCreatesReplacesAndDeletes() {
-    for (String graph : List.of("/data?graph=urn:g", "/sparql?graph=urn:g",  "/data/drugs/1")) {
+    for (String graph : List.of("/data?graph=urn:g", "/sparql?graph=urn:g", "/data/drugs/1")) {
       assertEquals(404, client.send("HEAD", graph).status());
       assertEquals(201, client.send("PUT", graph, TURTLE, numbered(3000)).status());
       assertEquals(400, client.send("PUT", graph, TURTLE, "oops").status());

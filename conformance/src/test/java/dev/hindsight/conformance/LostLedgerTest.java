@@ -1,0 +1,43 @@
+package dev.hindsight.conformance;
+
+import static dev.hindsight.conformance.Shell.failsWith;
+import static dev.hindsight.conformance.Shell.succeeds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class LostLedgerTest {
+  @Test
+  void overrideResumesWithoutAMemberAndRebuildRecoversFromLosingThemAll() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=3", "--gateways=1")) {
+      LocalCluster local = cluster.local();
+      String url = "--url=" + cluster.gateway();
+      String values = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'one' }");
+      failsWith("is working", "cluster", "ledger-override", "--dir", local.folder());
+
+      cluster.command("down");
+      cluster.command("start", "node-1");
+      cluster.command("start", "node-2");
+      assertTrue(
+          succeeds("cluster", "ledger-status", "--dir", local.folder()).contains("unreachable"));
+      cluster.command("ledger-override");
+      cluster.command("up");
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'two' }");
+      assertEquals("?o\n\"one\"\n\"two\"\n", succeeds("query", url, values));
+
+      cluster.command("down");
+      for (String node : local.names()) {
+        Folders.delete(local.process(node).folder().resolve("ledger"));
+        cluster.command("start", node);
+      }
+      cluster.command("ledger-rebuild");
+      cluster.command("up");
+      assertEquals("?o\n\"one\"\n\"two\"\n", succeeds("query", url, values));
+    }
+  }
+}
