@@ -49,6 +49,7 @@ final class CatchUp {
   private boolean diskBusy;
   private boolean resting;
   private boolean retryDue;
+  private boolean ledgerSeemsBehind;
   private boolean stopped;
 
   CatchUp(
@@ -79,6 +80,11 @@ final class CatchUp {
 
   List<String> peers() {
     return peers;
+  }
+
+  /** Whether the last member that was asked lacked a commit that had been applied here. */
+  boolean ledgerSeemsBehind() {
+    return ledgerSeemsBehind;
   }
 
   void stop() {
@@ -206,6 +212,7 @@ final class CatchUp {
         world.ledger().commits(shardId, after, Long.MAX_VALUE, waitMillis),
         state -> {
           askingLedger &= !urgent;
+          ledgerSeemsBehind = state.lastCommit() < after;
           boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
           backlog.heardOf(state.lastCommit());

@@ -71,7 +71,7 @@ public final class LedgerRebuild {
             .flatMap(answer -> answer.shards().stream())
             .toList();
     new LedgerAdmin(network, members)
-        .rebuild(shards.stream().map(Inventory::report).toList(), contents(layout, shards));
+        .rebuild(layout, shards.stream().map(Inventory::report).toList(), contents(layout, shards));
   }
 
   private static List<Answer> survey(

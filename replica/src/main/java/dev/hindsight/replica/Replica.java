@@ -104,11 +104,8 @@ final class Replica {
     if (!(outcome instanceof Outcome.Incarnation(long number, long lastCommit))) {
       end(new HindsightException(ErrorCode.NOT_READY, "the ledger answered " + outcome));
     } else if (appliedAtStart > lastCommit) {
-      end(
-          new HindsightException(
-              ErrorCode.UNSUPPORTED,
-              "its folder holds commit %d, but the ledger's last is %d: they are of different clusters"
-                  .formatted(appliedAtStart, lastCommit)));
+      incarnation = number;
+      objectTo(lastCommit);
     } else {
       incarnation = number;
       servesFrom = lastCommit;
@@ -117,6 +114,23 @@ final class Replica {
       publish();
       catchUp.advance(true);
     }
+  }
+
+  /** Tells a ledger that lacks this folder's commits, so that it stops serving an empty store. */
+  private void objectTo(long lastCommit) {
+    HindsightException reason =
+        new HindsightException(
+            ErrorCode.UNSUPPORTED,
+            "it holds commit %d, but the ledger's last is %d: rebuild the ledger if it has lost data"
+                .formatted(appliedAtStart, lastCommit));
+    serial.when(submitApplied(appliedAtStart), _ -> end(reason), _ -> end(reason));
+  }
+
+  private CompletableFuture<Outcome> submitApplied(long version) {
+    return world
+        .ledger()
+        .submit(
+            new Command.Applied(new Holder(shard, world.network().self(), incarnation), version));
   }
 
   private void publish() {
@@ -255,6 +269,10 @@ final class Replica {
           failReaders(reader -> reader.deadlineMillis() <= now);
           if (state != State.JOINING) {
             publish();
+            if (catchUp.ledgerSeemsBehind()) {
+              // Mostly a lagging member. If the ledger has lost data, it will refuse the report.
+              reported = -1;
+            }
             boolean idle = reported == backlog.applied() && !backlog.holdsBatches();
             report();
             if (!idle || ++idleTicks % IDLE_TICKS_PER_POLL == 0) {
@@ -270,10 +288,9 @@ final class Replica {
       return;
     }
     reporting = true;
-    Command command =
-        new Command.Applied(new Holder(shard, world.network().self(), incarnation), version);
+
     serial.when(
-        disk.sync().thenCompose(_ -> world.ledger().submit(command)),
+        disk.sync().thenCompose(_ -> submitApplied(version)),
         outcome -> {
           reporting = false;
           reported = version;
