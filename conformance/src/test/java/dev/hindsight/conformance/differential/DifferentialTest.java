@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -105,10 +104,8 @@ class DifferentialTest {
       SplittableRandom plans,
       String where) {
     ParsedQuery parsed = Queries.parse(query.text(), null);
-    List<List<Term>> specified;
-    try {
-      specified = Specification.answer(world, parsed);
-    } catch (Specification.TooLarge tooLarge) {
+    List<List<Term>> specified = Specification.answer(world, parsed).orElse(null);
+    if (specified == null) {
       tally("too large").increment();
       return;
     }
@@ -139,8 +136,7 @@ class DifferentialTest {
 
   private static String outcome(Supplier<List<List<Term>>> engine, RandomQuery.Drawn query) {
     try {
-      Stream<String> rows = engine.get().stream().map(List::toString);
-      return (query.ordered() ? rows : rows.sorted()).toList().toString().replace(TermKind.XSD, "");
+      return Specification.text(engine.get(), query.ordered());
     } catch (RuntimeException | AssertionError failure) {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
       return cause + " " + Stream.of(cause.getStackTrace()).limit(6).toList();

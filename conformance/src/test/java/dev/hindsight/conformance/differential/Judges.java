@@ -14,6 +14,7 @@ import org.apache.jena.sparql.core.DatasetGraph;
 import org.apache.jena.sparql.core.DatasetGraphFactory;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.QueryIterator;
+import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
 import org.apache.jena.sparql.engine.ref.QueryEngineRef;
 import org.eclipse.rdf4j.model.IRI;
@@ -80,14 +81,15 @@ final class Judges {
             .create(query, dataset, BindingFactory.root(), context)
             .iterator();
     List<List<Term>> rows = new ArrayList<>();
-    solutions.forEachRemaining(
-        row ->
-            rows.add(
-                parsed.variables().stream()
-                    .map(name -> row.get(Var.alloc(name)))
-                    .map(node -> node == null ? null : Nodes.term(node))
-                    .toList()));
+    solutions.forEachRemaining(row -> rows.add(row(row, parsed.variables())));
     return query.isAskType() ? rows.stream().limit(1).toList() : rows;
+  }
+
+  static List<Term> row(Binding solution, List<String> variables) {
+    return variables.stream()
+        .map(name -> solution.get(Var.alloc(name)))
+        .map(node -> node == null ? null : Nodes.term(node))
+        .toList();
   }
 
   private static void add(DatasetGraph dataset, Set<List<Term>> triples, Node graph) {

@@ -70,7 +70,7 @@ final class RandomQuery {
       }
       projected.forEach(name -> head.append(' ').append(name));
       if (oneIn(6)) {
-        head.append(assignment(expression(2, false), projected));
+        head.append(assignment(expression(2, true), projected));
       }
     }
     String values = oneIn(12) ? " " + values() : "";
@@ -84,7 +84,7 @@ final class RandomQuery {
     for (int i = random.nextInt(3); i > 0; i--) {
       String key = known();
       if (oneIn(6)) {
-        keys.append(assignment(expression(1, false), projected));
+        keys.append(assignment(expression(2, !world.isPlain()), projected));
       } else if (!projected.contains(key)) {
         projected.add(key);
         keys.append(' ').append(key);
@@ -102,7 +102,7 @@ final class RandomQuery {
 
   private String aggregate() {
     String distinct = oneIn(3) ? "DISTINCT " : "";
-    String argument = oneIn(5) ? expression(1, false) : known();
+    String argument = oneIn(5) ? expression(2, !world.isPlain()) : known();
     // Engines differ on errors inside an aggregate, so a plain world has none.
     String safe = world.isPlain() ? "COALESCE(" + argument + " + 0, 0)" : argument;
     return switch (random.nextInt(7)) {
@@ -128,6 +128,9 @@ final class RandomQuery {
     List<String> keys = new ArrayList<>(projected);
     Collections.shuffle(keys, random);
     StringBuilder order = new StringBuilder(" ORDER BY");
+    if (!world.isPlain() && oneIn(4)) {
+      order.append(" (EXISTS { " + keys.getFirst() + " " + predicate() + " [] })");
+    }
     for (String key : keys) {
       // Only in a plain world are all values of one kind, and ordered alike by every engine.
       String value = world.isPlain() ? "COALESCE(STR(" + key + "), '')" : key;
@@ -168,9 +171,9 @@ final class RandomQuery {
       case 19 -> group();
       case 20 ->
           "GRAPH " + (oneIn(2) ? graph() : bind(oneIn(8) ? variable() : "?g")) + " " + group();
-      case 21 -> inExists ? triple() : "MINUS " + hidden();
-      case 22 -> inExists ? triple() : values();
-      case 23 -> inExists ? triple() : "{ " + select() + " }";
+      case 21 -> isPortableExists() ? triple() : "MINUS " + hidden();
+      case 22 -> isPortableExists() ? triple() : values();
+      case 23 -> isPortableExists() ? triple() : "{ " + select() + " }";
       case 24 -> {
         String value = expression(2, true);
         String name = variable();
@@ -188,6 +191,11 @@ final class RandomQuery {
     String text = group();
     scope = outer;
     return text;
+  }
+
+  /** Engines differ on MINUS, VALUES and subqueries inside EXISTS. */
+  private boolean isPortableExists() {
+    return inExists && world.isPlain();
   }
 
   private String exists() {
@@ -239,7 +247,7 @@ final class RandomQuery {
 
   private String condition(int depth, boolean patterns) {
     int next = Math.max(0, depth - 1);
-    return switch (random.nextInt(depth == 0 ? 5 : 13)) {
+    return switch (random.nextInt(depth == 0 ? 5 : 14)) {
       case 0, 1 -> "(" + known() + pick(" = ", " != ") + (oneIn(2) ? known() : constant()) + ")";
       case 2 -> pick("BOUND(", "!BOUND(") + known() + ")";
       case 3 -> pick("isIRI(", "isLiteral(", "isNumeric(", "!isBlank(") + known() + ")";

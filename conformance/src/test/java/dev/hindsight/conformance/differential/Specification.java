@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Accumulator;
@@ -23,9 +24,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,7 +40,7 @@ final class Specification implements Scope {
   private static final int MAX_ROWS = 3_000;
 
   /** The case is too large to be worth judging. */
-  static final class TooLarge extends RuntimeException {}
+  private static final class TooLarge extends RuntimeException {}
 
   private final TermTable terms = new TermTable();
   private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
@@ -52,13 +55,26 @@ final class Specification implements Scope {
     this.query = query;
   }
 
-  static List<List<Term>> answer(World world, ParsedQuery query) {
+  /** The rows, with null for unbound; or empty if there are too many on the way. */
+  static Optional<List<List<Term>>> answer(World world, ParsedQuery query) {
     Specification run = new Specification(world, query);
     Context context =
         new Context(run.graph(query.dataset().defaultGraphs()), new int[query.shape().slots()]);
-    return run.evaluate(query.shape().root(), context).stream()
-        .map(row -> query.shape().outputs().stream().map(slot -> run.term(row[slot])).toList())
-        .toList();
+    try {
+      return Optional.of(
+          run.evaluate(query.shape().root(), context).stream()
+              .map(
+                  row -> query.shape().outputs().stream().map(slot -> run.term(row[slot])).toList())
+              .toList());
+    } catch (TooLarge tooLarge) {
+      return Optional.empty();
+    }
+  }
+
+  /** An answer in a form that can be compared and read. */
+  static String text(List<List<Term>> answer, boolean ordered) {
+    Stream<String> rows = answer.stream().map(List::toString);
+    return (ordered ? rows : rows.sorted()).toList().toString().replace(TermKind.XSD, "");
   }
 
   private Term term(int id) {
@@ -109,8 +125,10 @@ final class Specification implements Scope {
       }
       case Algebra.Minus it -> {
         List<int[]> right = evaluate(it.right(), in);
+        Set<Integer> inLeft = inScope(it.left()).collect(Collectors.toSet());
+        List<Integer> shared = inScope(it.right()).filter(inLeft::contains).toList();
         yield evaluate(it.left(), in).stream()
-            .filter(left -> right.stream().noneMatch(row -> removes(row, left)));
+            .filter(left -> right.stream().noneMatch(row -> removes(row, left, shared)));
       }
       case Algebra.Union it -> it.inputs().stream().flatMap(input -> evaluate(input, in).stream());
       case Algebra.Filter it ->
@@ -137,7 +155,7 @@ final class Specification implements Scope {
       case Algebra.Group it -> group(it, in);
       case Algebra.Order it -> order(it, in);
       case Algebra.Project it ->
-          evaluate(it.input(), in).stream().map(row -> keep(row, it.slots()));
+          evaluate(it.input(), in).stream().map(row -> keep(row, it.slots(), in));
       case Algebra.Distinct it -> {
         Set<String> seen = new HashSet<>();
         yield evaluate(it.input(), in).stream().filter(row -> seen.add(Arrays.toString(row)));
@@ -177,7 +195,7 @@ final class Specification implements Scope {
     Map<String, List<int[]>> groups = new LinkedHashMap<>();
     for (int[] row : evaluate(group.input(), in)) {
       groups
-          .computeIfAbsent(Arrays.toString(keep(row, group.keys())), _ -> new ArrayList<>())
+          .computeIfAbsent(Arrays.toString(keep(row, group.keys(), in)), _ -> new ArrayList<>())
           .add(row);
     }
     if (groups.isEmpty() && group.keys().isEmpty()) {
@@ -185,15 +203,30 @@ final class Specification implements Scope {
     }
     List<int[]> result = new ArrayList<>();
     for (List<int[]> rows : groups.values()) {
-      int[] out = keep(rows.isEmpty() ? in.substituted : rows.getFirst(), group.keys());
+      int[] out = keep(rows.isEmpty() ? in.substituted : rows.getFirst(), group.keys(), in);
       for (Aggregate aggregate : group.aggregates()) {
-        Accumulator accumulator = Accumulator.compile(aggregate).get();
-        rows.forEach(row -> accumulator.add(this, columns(row), 0, 0));
-        out[aggregate.slot()] = accumulator.result(this, 0);
+        out[aggregate.slot()] = aggregate(aggregate, rows, in);
       }
       result.add(out);
     }
     return result.stream();
+  }
+
+  private int aggregate(Aggregate it, List<int[]> rows, Context in) {
+    List<Expression> slots =
+        IntStream.range(0, it.arguments().size())
+            .<Expression>mapToObj(Operand.Variable::new)
+            .toList();
+    Accumulator accumulator =
+        Accumulator.compile(
+                new Aggregate(0, it.kind(), it.distinct(), it.star(), slots, it.separator()))
+            .get();
+    for (int[] row : rows) {
+      int[] values =
+          it.arguments().stream().mapToInt(argument -> value(argument, row, in)).toArray();
+      accumulator.add(this, columns(values), 0, 0);
+    }
+    return accumulator.result(this, 0);
   }
 
   private Stream<int[]> order(Algebra.Order order, Context in) {
@@ -270,13 +303,37 @@ final class Specification implements Scope {
     return true;
   }
 
-  private static boolean removes(int[] right, int[] left) {
-    return compatible(left, right)
-        && IntStream.range(0, left.length).anyMatch(i -> left[i] != 0 && right[i] != 0);
+  private static boolean removes(int[] right, int[] left, List<Integer> shared) {
+    return compatible(left, right) && shared.stream().anyMatch(i -> left[i] != 0 && right[i] != 0);
   }
 
-  private static int[] keep(int[] row, List<Integer> slots) {
-    int[] kept = new int[row.length];
+  /** The slots that a pattern itself can bind. Its rows also carry what EXISTS has substituted. */
+  private static Stream<Integer> inScope(Algebra algebra) {
+    return switch (algebra) {
+      case Algebra.Triple it -> slots(it.subject(), it.predicate(), it.object());
+      case Algebra.Closure it -> slots(it.subject(), it.object());
+      case Algebra.Join it -> it.inputs().stream().flatMap(Specification::inScope);
+      case Algebra.Union it -> it.inputs().stream().flatMap(Specification::inScope);
+      case Algebra.LeftJoin it -> Stream.concat(inScope(it.left()), inScope(it.right()));
+      case Algebra.Minus it -> inScope(it.left());
+      case Algebra.Filter it -> inScope(it.input());
+      case Algebra.Extend it -> Stream.concat(inScope(it.input()), Stream.of(it.slot()));
+      case Algebra.Graph it -> Stream.concat(inScope(it.input()), slots(it.name()));
+      case Algebra.Values it -> it.slots().stream();
+      case Algebra.Project it -> it.slots().stream();
+      case Algebra.Distinct it -> inScope(it.input());
+      case Algebra.Window it -> inScope(it.input());
+      default -> throw new IllegalArgumentException("not a graph pattern: " + algebra);
+    };
+  }
+
+  private static Stream<Integer> slots(Operand... operands) {
+    return Stream.of(operands)
+        .flatMap(it -> it instanceof Operand.Variable(int slot) ? Stream.of(slot) : Stream.empty());
+  }
+
+  private static int[] keep(int[] row, List<Integer> slots, Context in) {
+    int[] kept = in.substituted.clone();
     slots.forEach(slot -> kept[slot] = row[slot]);
     return kept;
   }

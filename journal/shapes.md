@@ -1,0 +1,83 @@
+# From text to a shape without the parser
+
+## The problem
+
+A query has about 800 µs of CPU in all. Jena parses one of the 30 drug-graph shapes in about 100 µs, and
+translation adds 10 to 35, so parsing alone would take a sixth of the budget. Nearly every query is an
+earlier one with other constants. But a fast path that misreads one token gives a silently wrong answer.
+
+All times are means over the 5,797 queries that those shapes and their constants make, on one warm thread
+of a busy 32-core machine.
+
+## Options
+
+| Option | Per query | Verdict |
+|---|---|---|
+| Jena and the translator every time | 108 to 140 µs | Kept for new and unusual text. |
+| A cache of whole texts | Not built | It misses on each new constant. |
+| A second, hand-written parser | Not built | Two grammars to keep equal. |
+| Stencils learned from Jena | 2.3 µs | Chosen. All 5,797 queries took this path, and gave 30 shapes. |
+
+A small lexer cuts the constants out of the text. It knows no grammar, so it cannot tell a predicate or a
+`LIMIT` from a parameter. Jena tells it: the text is parsed once with a different marker in every hole, and
+the holes whose markers come out as parameters are open. A second parse, with markers only in those, gives
+the stencil. So a new query costs two parses.
+
+This is right as long as the lexer cuts where the grammar does, and nothing looks inside a parameter. The
+lexer gives up on anything unusual. The translator asks only which constants are equal and whether each has
+other spellings, and both facts are in the stencil's key. Jena did look inside: it compiles a constant
+regular expression while parsing, so a malformed one would have failed on one path and not on the other.
+The parser now hides from Jena that a string is constant.
+
+The same lexer reads plain `INSERT DATA`: 0.8 µs for two triples, against 56 to 67 µs with Jena.
+
+## What fuzzing found
+
+A million mutated queries and a million updates went through both paths. The guess was that the faults
+would be in the lexer. None was.
+
+- `DESCRIBE :a <x/../a>`: Jena drops a repeated target, and the stencil did not.
+- `FILTER(?x<-1)` passed the fast path and failed in Jena, which has a token `<-` that SPARQL lacks. The fast path was right.
+- `VALUES (?a ?a)` escaped from Jena as an internal error.
+
+Random queries on four threads found two more. Jena refuses a repeated `FROM NAMED`. And two first parses at
+once deadlocked in the class initialisation of `NodeValue`, which would have hung a gateway that started under
+load; the parser now runs one query while its own class initialises.
+
+## Canonical order
+
+Sorting patterns by their text with the names blanked leaves ties such as `?a :p ?b . ?b :p ?c`. So variables
+and parameters get colours, refined from where they occur, and a tie that remains is broken by singling one
+out. A miss costs only a second shape, so the work is capped.
+
+## Long VALUES blocks
+
+With a parameter for each cell, every length and every pattern of repeats would be a new shape, with no
+history and a place in every cache. Blocks over 16 rows are padded to a power of two, and a filter on a hidden
+row number drops the padding. Lengths from 17 to 2,100 make 8 shapes, and the engine needs no special case.
+
+## Equality filters as look-ups
+
+`FILTER(?d = <iri>)` scanned the predicate. Joining a `VALUES` beside the pattern lets the planner start there.
+Medians of baseline plans through HTTP, on 14 stores and an overloaded machine:
+
+| Query | Filter only | With `VALUES` |
+|---|---|---|
+| Labels with `FILTER(?d = <drug>)` | 13.5 ms | 1.9 ms |
+| Two diseases' drugs, with `?severity IN ("Major", "Moderate")` | 5.0 and 5.9 ms | 7.6 and 12.4 ms |
+
+The guess that one more choice cannot hurt was wrong. In the second query the plan keeps its start, gains a
+useless join, and counts the filter's selectivity twice. So a list is now joined only where no pattern has a
+constant to start from; a single constant always is.
+
+## Functions without Jena
+
+The first plan was to evaluate common functions on term bytes and leave the rest to Jena. The rest turned out
+to be a few hundred lines. Writing them avoids two sets of semantics, keeps Jena's engine out of every replica,
+and leaves no registry through which a query could reach Java or a script.
+
+## Judging answers
+
+RDF4J alone cannot judge queries from the whole grammar: it differed from both Hindsight and Jena's reference
+engine in 4,582 of 66,699 plain cases. Accepting whichever judge agrees would hide a fault shared with either.
+So each answer must first equal a nested-loop evaluator of the algebra, and the two judges check that evaluator.
