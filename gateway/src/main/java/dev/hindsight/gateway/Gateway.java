@@ -69,10 +69,7 @@ public final class Gateway implements AutoCloseable {
     Fetcher fetcher = new Fetcher(new AllowedAddresses(settings.allowedAddresses()));
     QueryEngine engine = new QueryEngine(network, new RemoteEndpoints(fetcher, workers));
 
-    Admission admission =
-        new Admission(
-            network.loops(),
-            network.self().equals(System.getProperty("hindsight.expiringQueueOn")));
+    Admission admission = new Admission(network.loops());
     readiness = new Readiness(network, ledger);
     writer = new Writer(network, ledger, settings.scratch());
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);

@@ -32,7 +32,7 @@ public final class Admission {
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final List<Lane> contended = new ArrayList<>();
 
-  public Admission(EventExecutorGroup loops, boolean expiring) {
+  public Admission(EventExecutorGroup loops) {
     Lane.Clock shared = clockOf(loops.next());
     List<EventExecutor> all = new ArrayList<>();
     loops.forEach(all::add);
@@ -43,11 +43,7 @@ public final class Admission {
       Lane.Clock own = clockOf(loop);
       lanes.put(
           loop,
-          List.of(
-              new Lane("queries", QUICK, own).expiring(expiring),
-              new Lane("writes", QUICK, own),
-              heavy,
-              loads));
+          List.of(new Lane("queries", QUICK, own), new Lane("writes", QUICK, own), heavy, loads));
     }
     for (int i = 0; i < CONTENDED_LANES; i++) {
       contended.add(new Lane("updates of the same data", CONTENDED, shared));

@@ -90,7 +90,6 @@ public final class Lane {
   private int finishedInWindow;
   private double finishedPerNano;
   private boolean watched;
-  private boolean expiring;
 
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
@@ -108,7 +107,6 @@ public final class Lane {
   public synchronized Ticket enter(Object client) {
     long now = clock.nanos();
     Ticket ticket = new Ticket(client);
-    ticket.startNanos = now;
     if (waiting == 0 && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
@@ -119,7 +117,6 @@ public final class Lane {
     }
     boolean shedding =
         size.slowWidth() > 0
-            && !expiring
             && (now - queuedSinceNanos > STANDING_NANOS || now - sheddingUntilNanos < 0);
     int room =
         shedding
@@ -135,28 +132,6 @@ public final class Lane {
     waiting++;
     watch();
     return ticket;
-  }
-
-  /** The alternative policy: queue everyone, and refuse those who have waited too long. */
-  synchronized Lane expiring(boolean chosen) {
-    expiring = chosen;
-    return this;
-  }
-
-  private synchronized @Nullable Ticket nextExpired() {
-    if (!expiring || waiting == 0) {
-      return null;
-    }
-    long now = clock.nanos();
-    long patience = now - queuedSinceNanos > STANDING_NANOS ? TARGET_DELAY_NANOS : STANDING_NANOS;
-    for (ArrayDeque<Ticket> queue : queues.values()) {
-      Ticket oldest = queue.getFirst();
-      if (now - oldest.startNanos > patience) {
-        release(oldest);
-        return oldest;
-      }
-    }
-    return null;
   }
 
   public synchronized int waiting() {
@@ -230,9 +205,6 @@ public final class Lane {
   }
 
   private void admitWaiting() {
-    for (Ticket late = nextExpired(); late != null; late = nextExpired()) {
-      late.admitted.completeExceptionally(refusal);
-    }
     for (Ticket next = startNext(); next != null; next = startNext()) {
       next.admitted.complete(next);
     }
