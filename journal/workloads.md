@@ -79,7 +79,7 @@ warm rounds:
 With the scanner every answer is checked in full, and the sampling was never built. Against a server
 that returns one canned 15 KB answer, at 30,000 queries/s on 3,400 connections and with no writes, the
 whole driver took 49 µs a query on two loops and 62 µs on four. Against a real cluster at 4,700
-queries/s, with writes, it took 99 µs: at low rates each request pays for a wake-up of its own.
+queries/s, with writes, it took 99 µs, probably because at low rates each request pays for a wake-up.
 
 A one-off shape costs 0.5 ms to invent and answer. An open-loop run makes them all beforehand; a
 closed loop cannot know how many it needs, and pays 15 µs a query for them in the background.

@@ -16,7 +16,7 @@ final class ServerOptions {
       names = "--url",
       split = ",",
       description =
-          "Gateways, or any SPARQL endpoints with their paths. Default: the gateways of --status, or http://127.0.0.1:7070.")
+          "Gateways, or any SPARQL endpoints with their paths. Default: the gateways of --status, the variable HINDSIGHT_URL, or http://127.0.0.1:7070.")
   List<URI> urls = new ArrayList<>();
 
   @Option(
@@ -39,9 +39,11 @@ final class ServerOptions {
   @Nullable String token;
 
   @Option(
-      names = "--ca",
+      names = {"--authority", "--ca"},
+      defaultValue = "${env:HINDSIGHT_AUTHORITY}",
       paramLabel = "FILE",
-      description = "The certificate authority to trust, as PEM.")
+      description =
+          "The certificate authority to trust, as PEM. Default: the variable HINDSIGHT_AUTHORITY.")
   @Nullable Path caFile;
 
   private @Nullable Processes processes;
@@ -63,7 +65,8 @@ final class ServerOptions {
     List<Endpoint> endpoints = new ArrayList<>();
     for (URI url :
         chosen.isEmpty() && status == null
-            ? List.of(URI.create("http://127.0.0.1:7070"))
+            ? List.of(
+                URI.create(System.getenv().getOrDefault("HINDSIGHT_URL", "http://127.0.0.1:7070")))
             : chosen) {
       endpoints.add(new Endpoint(url, token, caFile));
     }
