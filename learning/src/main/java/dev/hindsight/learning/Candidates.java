@@ -34,9 +34,9 @@ final class Candidates {
     Estimates likeliest = beliefs.likeliest();
     double bar = cell.cost(catalog, likeliest, incumbent).costMicros();
 
-    Choices best = cell.choose(catalog, likeliest);
+    Choices best = cell.choose(catalog, study.misses % 2 == 0 ? beliefs.cautious() : likeliest);
     if (isNew.test(best) && best.costMicros() < Contest.MARGIN * bar) {
-      return best;
+      return cell.cost(catalog, likeliest, best);
     }
     Optional<Choices> proven =
         proven(cell, selection)

@@ -14,7 +14,7 @@ final class Duel {
   static final int MAX_PAIRS = 15;
 
   /** Closer latencies than this are a tie, which the plan that does less work keeps. */
-  private static final double TOLERANCE = 1.05;
+  private static final double TOLERANCE = 1.1;
 
   private static final int LEAD_TO_HOLD = 2;
   private static final int DEFICIT_TO_FAIL = 5;
@@ -27,7 +27,7 @@ final class Duel {
     lead += learnedNanos <= baselineNanos * TOLERANCE ? 1 : -1;
   }
 
-  /** The baseline had done several times the work, had taken longer, and had still not finished. */
+  /** The baseline had done twice the work, had taken longer, and had still not finished. */
   void addRout() {
     pairs++;
     lead += LEAD_TO_HOLD;

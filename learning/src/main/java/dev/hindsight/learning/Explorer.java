@@ -2,12 +2,15 @@ package dev.hindsight.learning;
 
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +22,23 @@ import org.jspecify.annotations.Nullable;
  * to nothing.
  */
 final class Explorer {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final double SHARE_OF_WORK = 0.01;
-  private static final double SHARE_OF_SAVINGS = 0.1;
+  private static final double SHARE_OF_SAVINGS = 0.05;
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 1_000_000;
+
+  /** A win pays in what its plan saves in this many runs, so searching is quick while it pays. */
+  private static final int REWARD_RUNS = 10;
+
+  private static final double MOST_REWARD_MICROS = 50_000;
   private static final int MAX_RUNNING = 16;
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
   private static final int FREE_MISSES = 3;
+
+  /** After those, a cell does at least this many times the work of a search before its next. */
+  private static final int PATIENCE = 4;
 
   /**
    * What a plan costs drifts with the data and with the key filters held, so no verdict is final.
@@ -35,6 +47,8 @@ final class Explorer {
 
   private static final int MAX_DOUBLINGS = 12;
   private static final long MAX_TURN_NANOS = 20_000_000;
+
+  private record Result(Contest contest, boolean slow) {}
 
   private final Laboratory laboratory;
   private final Selector selector;
@@ -52,7 +66,7 @@ final class Explorer {
   void onTraffic(Cell cell, double micros) {
     double saved = cell.selected().isLearned() ? cell.study.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
-    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + share * micros);
+    deposit(share * micros);
     cell.study.microsSinceSearch += micros;
     enlist(cell);
   }
@@ -74,6 +88,10 @@ final class Explorer {
     }
   }
 
+  private void deposit(double micros) {
+    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + micros);
+  }
+
   private static double promise(Cell cell) {
     return Math.scalb(
         cell.study.microsSinceSearch, -Math.min(cell.study.misses / 2, MAX_DOUBLINGS));
@@ -83,7 +101,7 @@ final class Explorer {
     Study study = cell.study;
     if (study.queries >= LEAST_QUERIES
         && !study.panel.isEmpty()
-        && (study.misses < FREE_MISSES || promise(cell) >= study.lastSearchMicros)
+        && (study.misses < FREE_MISSES || promise(cell) >= PATIENCE * study.lastSearchMicros)
         && !cell.selected().pinned()) {
       if (waiting.size() >= MAX_WAITING) {
         waiting.clear(); // Those with traffic come back.
@@ -94,20 +112,21 @@ final class Explorer {
 
   private void search(Cell cell) {
     Selection selection = cell.selected();
-    long start = System.nanoTime();
+    long start = THREADS.getCurrentThreadCpuTime();
     cell.fanOuts = Map.copyOf(cell.study.history.steps());
     Choices candidate = Candidates.next(cell, selection, selector.beliefs(cell));
-    double planningMicros = (System.nanoTime() - start) / 1e3;
+    double planningMicros = (THREADS.getCurrentThreadCpuTime() - start) / 1e3;
     if (candidate == null || selection.pinned()) {
       missed(cell, planningMicros);
       return;
     }
     PreparedPlan challenger = cell.prepare(candidate);
     List<Study.Recent> panel = cell.study.shuffledPanel();
+    boolean wary = cell.study.wary && !challenger.id().equals(selection.baseline().id());
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> trial.challenge(challenger, selection, panel))
+        .run(cell, trial -> contest(trial, challenger, selection, panel, wary))
         .thenAccept(
             outcome -> {
               running--;
@@ -122,18 +141,32 @@ final class Explorer {
             });
   }
 
-  private void judge(
-      Cell cell,
-      Selection tried,
+  private static Result contest(
+      Trial trial,
       PreparedPlan challenger,
-      @Nullable Contest contest,
-      double micros) {
+      Selection selection,
+      List<Study.Recent> panel,
+      boolean wary) {
+    Contest contest = trial.challenge(challenger, selection, panel);
+    // Twice, so that a plan on the edge does not come and go with every lease.
+    return new Result(
+        contest,
+        wary
+            && contest.isWon()
+            && IntStream.range(0, 2)
+                .anyMatch(
+                    _ -> trial.duel(challenger, selection, panel).verdict() != Duel.Verdict.HOLDS));
+  }
+
+  private void judge(
+      Cell cell, Selection tried, PreparedPlan challenger, @Nullable Result result, double micros) {
     Selection now = cell.selected();
-    if (contest == null || now.plan() != tried.plan() || now.pinned()) {
+    if (result == null || now.plan() != tried.plan() || now.pinned()) {
       missed(cell, micros);
       return;
     }
 
+    Contest contest = result.contest();
     String evidence =
         String.format(
             Locale.ROOT,
@@ -141,15 +174,20 @@ final class Explorer {
             contest.ratio(),
             tried.plan().id(),
             contest.pairs());
-    if (contest.isWon()) {
+    if (contest.isWon() && !result.slow()) {
       String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
       cell.study.gain = (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, contest.ratio());
+      double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
+      deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
       cell.study.misses = 0;
       enlist(cell);
       return;
     }
-    if (contest.ratio() > Contest.MARGIN || contest.pairs() == Study.PANEL_SIZE) {
+    if (result.slow()) {
+      cell.study.reject(
+          challenger.choices(), "needed " + evidence + ", but was slower than the baseline");
+    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == Study.PANEL_SIZE) {
       cell.study.reject(challenger.choices(), "not clearly better: needed at least " + evidence);
     }
     missed(cell, micros);

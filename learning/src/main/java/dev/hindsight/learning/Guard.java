@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Guard {
   private static final int MAX_RUNNING = 16;
+  private static final int BACKLOG_PER_TRIAL = 4;
   private static final int MAX_WAITING = 16_384;
 
   private final Network network;
@@ -83,7 +84,7 @@ final class Guard {
 
   /** Starts the trials that are due, and sends the other gateways the news. */
   void advance() {
-    for (Iterator<Cell> cells = waiting.iterator(); cells.hasNext() && running < MAX_RUNNING; ) {
+    for (Iterator<Cell> cells = waiting.iterator(); cells.hasNext() && running < room(); ) {
       Cell cell = cells.next();
       if (!cell.study.onTrial) {
         cells.remove();
@@ -154,6 +155,11 @@ final class Guard {
     metrics.put("hindsight_leases_lapsed_total", lapses);
   }
 
+  /** Trials run few at a time, so that users do not feel them, unless they are falling behind. */
+  private int room() {
+    return Math.min(MAX_RUNNING, 1 + waiting.size() / BACKLOG_PER_TRIAL);
+  }
+
   private boolean holds(Decision decision) {
     return Decision.ORDER.compare(
             decision, requireNonNull(decisions.current(decision.shape(), decision.shapeClass())))
@@ -167,12 +173,12 @@ final class Guard {
     return selection.isLearned() ? selection.plan() : selection.reserve();
   }
 
-  /** The owner's turn is in the first half of the window; the others follow, one by one. */
+  /** Owners' turns are spread over the window, and the other gateways follow one by one. */
   private double turn(Cell cell) {
     int hash = cell.shape.id.hashCode();
     int rank = Math.floorMod(gateways.indexOf(network.self()) - hash, Math.max(1, gateways.size()));
-    double stagger = Math.floorMod(hash + 37 * cell.key, 100) / 200.0;
-    return rank == 0 ? stagger : stagger + 0.2 + 0.3 * rank / gateways.size();
+    double stagger = Math.floorMod(hash + 37 * cell.key, 100) * 0.0075;
+    return rank == 0 ? stagger : stagger + 0.1 + 0.15 * rank / gateways.size();
   }
 
   private void check(Cell cell) {
@@ -203,7 +209,8 @@ final class Guard {
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";
-      cell.study.reject(plan.choices(), verdict);
+      cell.study.wary = true;
+      cell.study.suggestion = plan.choices();
       decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {
       renewals++;

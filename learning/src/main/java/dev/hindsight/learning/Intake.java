@@ -1,8 +1,10 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.query.Query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class Intake {
   void take(List<Observation> observations, long nowNanos) {
     Map<Cell, Long> runs = new HashMap<>();
     observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
-    runs.keySet().forEach(Intake::noticeChangedData);
+    runs.keySet().forEach(cell -> noticeChangedData(cell, nowNanos));
     observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L)));
     for (Cell cell : runs.keySet()) {
       Study study = cell.study;
@@ -69,7 +71,9 @@ final class Intake {
     cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
     String plan = current ? selection.plan().id() : "";
     if (cell.shape.isReplayable) {
-      study.offer(new Study.Recent(seen.query(), plan, seen.micros()), runs.count(), recentRuns);
+      // A copy that keeps nothing of its request alive.
+      Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
+      study.offer(new Study.Recent(bare, plan, seen.micros()), runs.count(), recentRuns);
     }
     if (seen.rescue() != null) {
       replanned++;
@@ -83,13 +87,13 @@ final class Intake {
     explorer.onTraffic(cell, micros);
   }
 
-  private static void noticeChangedData(Cell cell) {
+  private static void noticeChangedData(Cell cell, long nowNanos) {
     Study study = cell.study;
     int era = cell.selected().era();
     if (era != study.era) {
       study.era = era;
       study.restart();
-      study.lease.probation();
+      study.lease.shorten(nowNanos);
       cell.forgetHeavy();
     }
   }

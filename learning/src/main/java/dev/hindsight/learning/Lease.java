@@ -11,8 +11,8 @@ final class Lease {
   static final long TERM_NANOS = 34_000_000_000L;
   static final long GRACE_NANOS = 8_000_000_000L;
 
-  private static final long EARLIEST_RENEWAL_NANOS = 20_000_000_000L;
-  private static final long RENEWAL_WINDOW_NANOS = 6_000_000_000L;
+  private static final long EARLIEST_RENEWAL_NANOS = 15_000_000_000L;
+  private static final long RENEWAL_WINDOW_NANOS = 15_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000_000L;
 
   private boolean granted;
@@ -27,7 +27,14 @@ final class Lease {
     due = false;
   }
 
-  /** For a plan that has not been tried on today's data. */
+  /** Opens the window for renewal now. Turns still differ, so trials do not all start at once. */
+  void shorten(long nowNanos) {
+    if (nowNanos - grantedNanos < EARLIEST_RENEWAL_NANOS) {
+      grantedNanos = nowNanos - EARLIEST_RENEWAL_NANOS;
+    }
+  }
+
+  /** For a plan whose latency has not been checked. */
   void probation() {
     granted = false;
     due = false;

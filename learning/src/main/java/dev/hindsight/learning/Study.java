@@ -40,6 +40,9 @@ final class Study {
   long lastSeenNanos;
   boolean onTrial;
 
+  /** Once the guard has revoked a plan, the next must prove its latency before it is used. */
+  boolean wary;
+
   /** Searches in a row that found nothing better. */
   int misses;
 

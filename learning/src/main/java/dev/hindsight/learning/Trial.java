@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class Trial {
   private static final long RUN_DEADLINE_MILLIS = 10_000;
-  private static final double ROUT_FACTOR = 3;
+  private static final double ROUT_FACTOR = 2;
   private static final double LEAST_CUT_OFF_MICROS = 200;
 
   record Run(RunStats stats, long nanos) {

@@ -28,9 +28,9 @@ class LeaseTest {
     owner.renew(0);
     other.renew(0);
 
-    assertTrue(owner.onTraffic(21 * SECOND, 0));
-    assertFalse(other.onTraffic(21 * SECOND, 0.5));
-    other.renew(22 * SECOND);
+    assertTrue(owner.onTraffic(16 * SECOND, 0));
+    assertFalse(other.onTraffic(16 * SECOND, 0.5));
+    other.renew(17 * SECOND);
 
     assertFalse(other.onTraffic(30 * SECOND, 0.5));
   }
