@@ -1,0 +1,259 @@
+package dev.hindsight.faults.check;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Change.Range;
+import dev.hindsight.faults.history.Digest;
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.model.Effects;
+import dev.hindsight.faults.model.Entries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Made-up histories. Times are in seconds, and each exchange takes one. */
+class VerdictTest {
+  private static final Change ADD_ONE = new Change.Swap(new Range(1, 1), Range.EMPTY);
+  private static final Change ADD_TWO = new Change.Swap(new Range(2, 1), Range.EMPTY);
+  private static final Change INCREMENT = new Change.Increment(Entries.ACCOUNTS);
+
+  private final List<Read> reads = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Episode> episodes = new ArrayList<>();
+  private final List<String> receipts = new ArrayList<>();
+
+  private static long at(int second) {
+    return second * 1_000_000L;
+  }
+
+  private static Exchange ok(int second, long version) {
+    return new Exchange(at(second), at(second + 1), 0, 200, "", "", "", version);
+  }
+
+  private static Exchange failed(int second, int status, String code, String outcome) {
+    return new Exchange(at(second), at(second + 1), 0, status, code, outcome, "store alpha", 0);
+  }
+
+  private static Exchange unknown(int second) {
+    return failed(second, 0, Exchange.BROKEN, "");
+  }
+
+  private static Exchange refused(int second) {
+    return failed(second, 503, "STORE_UNREACHABLE", Exchange.NOT_APPLIED);
+  }
+
+  private void write(long id, Change change, Exchange... attempts) {
+    writes.add(new Write(id, change, List.of(attempts)));
+  }
+
+  /** A read whose answer holds exactly these changes. */
+  private void read(View view, Exchange exchange, Change... held) {
+    Digest answer =
+        Stream.of(held)
+            .map(change -> Effects.of(change, List.of()).get(view))
+            .reduce(Digest.NONE, Digest::plus);
+    reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", answer));
+  }
+
+  private void episode(int from, int to, boolean outage, String... problems) {
+    episodes.add(
+        new Episode(
+            List.of("kill"), at(from), at(to), at(to), outage, Set.of(), List.of(problems)));
+  }
+
+  private void assertBroken(Promise... expected) {
+    History history =
+        new History(List.of("alpha"), reads, writes, true, episodes, receipts, at(1000));
+    assertEquals(Set.of(expected), Verdict.of(history).broken());
+  }
+
+  @Test
+  void readsMayFallOnEitherSideOfAConcurrentWrite() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    read(View.SCAN, ok(1, 4));
+    read(View.SCAN, ok(1, 5), ADD_ONE);
+    assertBroken();
+  }
+
+  @Test
+  void anOldSnapshotIsStaleEvenIfItIsExact() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    read(View.SCAN, ok(3, 4));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aReadMayNotGoBackBehindAnEarlierRead() {
+    read(View.SCAN, ok(1, 5));
+    read(View.SCAN, ok(3, 4));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void twoWritesMayNotShareAVersion() {
+    write(1, ADD_ONE, ok(1, 5));
+    write(2, ADD_TWO, ok(1, 5));
+    receipts.addAll(List.of("1", "2"));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void anAnswerMustMatchTheVersionThatItNames() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    read(View.SCAN, ok(1, 4), ADD_ONE);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void theRightNumberOfWrongRowsIsWrong() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    read(View.SCAN, ok(3, 5), ADD_TWO);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void anAcknowledgedWriteNeedsItsReceipt() {
+    write(1, ADD_ONE, ok(1, 5));
+    assertBroken(Promise.DURABLE);
+  }
+
+  @Test
+  void aRefusedWriteMayNotAppear() {
+    write(1, ADD_ONE, refused(1));
+    receipts.add("1");
+    read(View.SCAN, ok(3, 5), ADD_ONE);
+    assertBroken(Promise.NOT_APPLIED, Promise.EXACT);
+  }
+
+  @Test
+  void aWriteInDoubtMayAppearLateOrNever() {
+    write(1, ADD_ONE, unknown(1), refused(3));
+    write(2, ADD_TWO, unknown(1));
+    receipts.add("1");
+    read(View.SCAN, ok(5, 5));
+    read(View.SCAN, ok(7, 6), ADD_ONE);
+    assertBroken();
+  }
+
+  @Test
+  void aWriteInDoubtMayNotVanishOnceSeen() {
+    write(1, ADD_ONE, unknown(1));
+    receipts.add("1");
+    read(View.SCAN, ok(3, 5), ADD_ONE);
+    read(View.SCAN, ok(5, 6));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void aWriteInDoubtIsInAllAnswersOfAVersionOrInNone() {
+    write(1, ADD_ONE, unknown(1));
+    receipts.add("1");
+    read(new View(Shape.ENTRY, 1), ok(3, 5));
+    read(View.SCAN, ok(3, 5), ADD_ONE);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void halfOfAWriteInDoubtIsWrong() {
+    write(1, new Change.Load(new Range(1, 2)), unknown(1));
+    receipts.add("1");
+    read(View.SCAN, ok(3, 5), ADD_ONE);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void aRepeatMayNotApplyAgain() {
+    write(1, ADD_ONE, unknown(1), ok(3, 6));
+    receipts.addAll(List.of("1", "1"));
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void aRepeatGetsTheFirstVersion() {
+    write(1, ADD_ONE, ok(1, 5), ok(3, 6));
+    receipts.add("1");
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void incrementsInTurnAreSerializable() {
+    write(1, INCREMENT, ok(1, 5));
+    write(2, INCREMENT, unknown(1));
+    write(3, INCREMENT, ok(1, 7));
+    receipts.addAll(List.of("1 0", "2 1", "3 2"));
+    assertBroken();
+  }
+
+  @Test
+  void twoIncrementsMayNotReadTheSameValue() {
+    write(1, INCREMENT, ok(1, 5));
+    write(2, INCREMENT, ok(1, 6));
+    receipts.addAll(List.of("1 0", "2 0"));
+    assertBroken(Promise.SERIALIZABLE);
+  }
+
+  @Test
+  void queriesMayFailOnlyInAnOutage() {
+    episode(1, 5, true);
+    read(View.SCAN, failed(2, 503, "STORE_UNREACHABLE", ""));
+    assertBroken();
+    episode(10, 15, false);
+    read(View.SCAN, failed(12, 503, "STORE_UNREACHABLE", ""));
+    assertBroken(Promise.AVAILABLE);
+  }
+
+  @Test
+  void writesMustGoOnWithoutAMinority() {
+    episode(1, 30, false);
+    assertBroken(Promise.AVAILABLE);
+  }
+
+  @Test
+  void aFailedWriteMustGiveItsOutcome() {
+    write(1, ADD_ONE, failed(1, 503, "LEDGER_UNREACHABLE", ""));
+    assertBroken(Promise.EXPLICIT);
+  }
+
+  @Test
+  void evenInAnOutageARefusalMustComeInTime() {
+    episode(1, 30, true);
+    read(View.SCAN, new Exchange(at(2), at(22), 0, 0, Exchange.SILENT, "", "", 0));
+    assertBroken(Promise.PROMPT);
+  }
+
+  @Test
+  void aNodeThatStaysDownIsReported() {
+    episode(1, 5, true, "node-1 is starting");
+    assertBroken(Promise.RECOVERS);
+  }
+
+  @Test
+  void slowPlansCountOnlyAfterAMinute() {
+    write(1, ADD_ONE, refused(200));
+    comparePlansAt(30);
+    assertBroken();
+    comparePlansAt(90);
+    assertBroken(Promise.PLANS);
+  }
+
+  private void comparePlansAt(int second) {
+    for (int sample = 0; sample < 50; sample++) {
+      Exchange quick = new Exchange(at(second), at(second) + 1000, 0, 200, "", "", "", 1);
+      reads.add(new Read(View.SCAN, Read.Mode.BASELINE, quick, "baseline", Digest.NONE));
+      reads.add(new Read(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), "learned", Digest.NONE));
+    }
+  }
+}
