@@ -100,7 +100,12 @@ public final class Cluster implements AutoCloseable {
     command.addAll(List.of("--dir", folder.toString()));
     Map<String, String> all = new HashMap<>(environment);
     all.put("CLASSPATH", System.getProperty("java.class.path"));
-    return Programs.run(all, command);
+    try {
+      return Programs.run(all, command);
+    } catch (IOException failure) {
+      throw new IOException(
+          "cluster " + String.join(" ", arguments) + ": " + failure.getMessage(), failure);
+    }
   }
 
   /** Asks for the status, and notes each node's process. */

@@ -32,7 +32,7 @@ final class Programs {
         String text = Files.readString(output).strip();
         if (!ended || process.exitValue() != 0) {
           throw new IOException(
-              ended ? text : "no end after " + LIMIT_SECONDS + " s of " + command + ": " + text);
+              ended ? text : "a command did not end in " + LIMIT_SECONDS + " s. " + text);
         }
         return text;
       } finally {

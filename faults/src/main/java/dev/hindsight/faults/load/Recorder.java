@@ -108,11 +108,11 @@ final class Recorder {
   }
 
   /** Every receipt, or null if the query fails. */
-  @Nullable List<String> receipts() throws InterruptedException {
+  @Nullable List<String> receipts(int gateway) throws InterruptedException {
     Collection<String> lines = new ConcurrentLinkedQueue<>();
     String query = requests.receipts();
     Gateways.Reply reply =
-        gateways.post(gateways.choose(), "/sparql?cache=off&", QUERY_HEADERS, query, lines::add);
+        gateways.post(gateway, "/sparql?cache=off&", QUERY_HEADERS, query, lines::add);
     return reply.exchange().succeeded() ? lines.stream().skip(1).toList() : null;
   }
 

@@ -217,13 +217,14 @@ public final class Workload implements AutoCloseable {
     IntStream.range(0, Entries.SOURCES).forEach(key -> unread.add(new View(Shape.COUNT, key)));
     List<String> receipts = null;
     long giveUp = clock.micros() + LAST_READ_MICROS;
-    while (receipts == null && clock.micros() < giveUp) {
+    for (int round = 0; receipts == null && clock.micros() < giveUp; round++) {
+      int gateway = round % gateways.count();
       while (!unread.isEmpty()
-          && recorder.read(gateways.choose(), unread.getFirst(), Mode.UNCACHED).succeeded()) {
+          && recorder.read(gateway, unread.getFirst(), Mode.UNCACHED).succeeded()) {
         unread.removeFirst();
       }
       // Last of all: a write that has no receipt by now is in none of the answers.
-      receipts = unread.isEmpty() ? recorder.receipts() : null;
+      receipts = unread.isEmpty() ? recorder.receipts(gateway) : null;
       Thread.sleep(100);
     }
     return new History(
