@@ -44,6 +44,9 @@ Random queries on four threads found two more. Jena refuses a repeated `FROM NAM
 once deadlocked in the class initialisation of `NodeValue`, which would have hung a gateway that started under
 load; the parser now runs one query while its own class initialises.
 
+Jena's strict grammar also recurses once for each triple, so `INSERT DATA` with 20,000 triples and one blank
+node overflowed the stack. A long update is now parsed on a thread whose stack is sized from the text.
+
 ## Canonical order
 
 Sorting patterns by their text with the names blanked leaves ties such as `?a :p ?b . ?b :p ?c`. So variables
@@ -75,6 +78,9 @@ constant to start from; a single constant always is.
 The first plan was to evaluate common functions on term bytes and leave the rest to Jena. The rest turned out
 to be a few hundred lines. Writing them avoids two sets of semantics, keeps Jena's engine out of every replica,
 and leaves no registry through which a query could reach Java or a script.
+
+A date filter first took 800 ns a row, nearly all of it in one regular expression; reading the digits directly
+takes 150 ns. Comparing IRIs takes about 20 ns, and a case-blind search for plain words about 60 ns.
 
 ## Judging answers
 

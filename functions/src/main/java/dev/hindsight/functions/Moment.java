@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
@@ -9,7 +11,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,37 +22,74 @@ import org.jspecify.annotations.Nullable;
  */
 record Moment(LocalDateTime minute, BigDecimal seconds, String zone) {
   private static final BigDecimal WIDEST_ZONE_SECONDS = BigDecimal.valueOf(14 * 3600);
-  private static final Pattern FORM =
-      Pattern.compile(
-          "(-?(?:[1-9]\\d{4,8}|\\d{4}))-(\\d\\d)-(\\d\\d)"
-              + "(?:T(\\d\\d):(\\d\\d):([0-5]\\d(?:\\.\\d{1,100})?))?"
-              + "(Z|[+-](?:(?:0\\d|1[0-3]):[0-5]\\d|14:00)|)");
+  private static final Pattern ZONE = Pattern.compile("[+-](?:(?:0\\d|1[0-3]):[0-5]\\d|14:00)");
+  private static final int MAX_YEAR_DIGITS = 9;
+  private static final int MAX_LENGTH = 128;
 
   /** The term's value, or null if it is not a well-formed date or dateTime. */
   static @Nullable Moment of(Term term) {
-    if (term.kind() != TermKind.DATE && term.kind() != TermKind.DATE_TIME) {
+    boolean timed = term.kind() == TermKind.DATE_TIME;
+    if ((!timed && term.kind() != TermKind.DATE) || term.bytes().length > MAX_LENGTH) {
       return null;
     }
-    Matcher parts = FORM.matcher(term.text());
-    if (!parts.matches() || (parts.group(4) == null) != (term.kind() == TermKind.DATE)) {
+    String text = new String(term.bytes(), 1, term.bytes().length - 1, UTF_8);
+    int yearStart = text.startsWith("-") ? 1 : 0;
+    int at = digitsEnd(text, yearStart);
+    int yearDigits = at - yearStart;
+    if (yearDigits < 4
+        || yearDigits > MAX_YEAR_DIGITS
+        || (yearDigits > 4 && text.charAt(yearStart) == '0')) {
       return null;
     }
     try {
-      LocalDate day = LocalDate.of(number(parts, 1), number(parts, 2), number(parts, 3));
-      if (term.kind() == TermKind.DATE) {
-        return new Moment(day.atStartOfDay(), BigDecimal.ZERO, parts.group(7));
-      }
-      BigDecimal seconds = new BigDecimal(parts.group(6));
-      boolean endOfDay = number(parts, 4) == 24 && number(parts, 5) == 0 && seconds.signum() == 0;
-      return new Moment(
-          endOfDay
-              ? day.plusDays(1).atStartOfDay()
-              : day.atTime(number(parts, 4), number(parts, 5)),
-          seconds,
-          parts.group(7));
+      LocalDate day =
+          LocalDate.of(
+              Integer.parseInt(text, 0, at, 10), pair(text, at, '-'), pair(text, at + 3, '-'));
+      at += "-MM-DD".length();
+      return timed
+          ? timeOn(day, text, at)
+          : zoned(day.atStartOfDay(), BigDecimal.ZERO, text.substring(at));
     } catch (DateTimeException noSuchTime) {
       return null;
     }
+  }
+
+  private static @Nullable Moment timeOn(LocalDate day, String text, int at) {
+    int hour = pair(text, at, 'T');
+    int minute = pair(text, at + 3, ':');
+    int second = pair(text, at + 6, ':');
+    int end = at + "Thh:mm:ss".length();
+    if (second < 0 || second > 59) {
+      return null;
+    }
+    if (text.startsWith(".", end) && digitsEnd(text, end + 1) > end + 1) {
+      end = digitsEnd(text, end + 1);
+    }
+    BigDecimal seconds = new BigDecimal(text.substring(at + "Thh:mm:".length(), end));
+    boolean endOfDay = hour == 24 && minute == 0 && seconds.signum() == 0;
+    return zoned(
+        endOfDay ? day.plusDays(1).atStartOfDay() : day.atTime(hour, minute),
+        seconds,
+        text.substring(end));
+  }
+
+  private static @Nullable Moment zoned(LocalDateTime minute, BigDecimal seconds, String zone) {
+    boolean known = zone.isEmpty() || zone.equals("Z") || ZONE.matcher(zone).matches();
+    return known ? new Moment(minute, seconds, zone) : null;
+  }
+
+  /** The two digits after a separator, or -1. */
+  private static int pair(String text, int at, char separator) {
+    boolean wellFormed = digitsEnd(text, at + 1) == at + 3 && text.charAt(at) == separator;
+    return wellFormed ? Integer.parseInt(text, at + 1, at + 3, 10) : -1;
+  }
+
+  private static int digitsEnd(String text, int from) {
+    int at = from;
+    while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9') {
+      at++;
+    }
+    return at;
   }
 
   static Term now(long millis) {
@@ -103,9 +141,5 @@ record Moment(LocalDateTime minute, BigDecimal seconds, String zone) {
     return Term.typed(
         (total < 0 ? "-" : "") + Duration.ofSeconds(Math.abs(total)),
         TermKind.XSD + "dayTimeDuration");
-  }
-
-  private static int number(Matcher parts, int group) {
-    return Integer.parseInt(parts.group(group));
   }
 }

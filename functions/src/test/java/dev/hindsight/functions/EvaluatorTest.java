@@ -51,6 +51,11 @@ class EvaluatorTest {
           < -> 99999999999999999998 ; 99999999999999999999 -> true
           = -> '1999-12-31T24:00:00Z'^^xsd:dateTime ; '2000-01-01T01:00:00+01:00'^^xsd:dateTime -> true
           >= -> '2010-02-30'^^xsd:date ; '2010-01-01'^^xsd:date -> error
+          year -> '-12345-01-01T00:00:00.5-14:00'^^xsd:dateTime -> -12345
+          year -> '2010-01-01T00:00:00.'^^xsd:dateTime -> error
+          year -> '2010-01-01T00:00'^^xsd:dateTime -> error
+          year -> '2010-1-01'^^xsd:date -> error
+          year -> '2010'^^xsd:date -> error
           && -> error ; false -> false
           || -> error ; false -> error
           ! -> 'x'^^xsd:integer -> true

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class JenaParser extends SPARQLParser11 {
   static final int MAX_BRACKET_DEPTH = 128;
 
+  /** More would pass the algebra's depth, but only after a scope check in quadratic time. */
+  private static final int MAX_BINDS_IN_GROUP = 512;
+
   static {
     JenaSystem.init();
     // NodeValue and its subclasses initialise each other, so two first parses could deadlock.
@@ -147,6 +150,7 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   private static final class DepthLimitedTokens extends SPARQLParser11TokenManager {
+    private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
     private int depth;
 
     DepthLimitedTokens(String text) {
@@ -174,12 +178,20 @@ final class JenaParser extends SPARQLParser11 {
         default -> {}
       }
       if (depth > MAX_BRACKET_DEPTH) {
-        throw new HindsightException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "line %d, column %d: brackets nest more than %d deep"
-                .formatted(token.beginLine, token.beginColumn, MAX_BRACKET_DEPTH));
+        throw pastLimit(token, "brackets nest more than " + MAX_BRACKET_DEPTH + " deep");
+      }
+      if (token.kind == LBRACE && depth > 0) {
+        bindsAtDepth[depth] = 0;
+      } else if (token.kind == BIND && depth > 0 && ++bindsAtDepth[depth] > MAX_BINDS_IN_GROUP) {
+        throw pastLimit(token, "a group has more than " + MAX_BINDS_IN_GROUP + " BINDs");
       }
       return token;
+    }
+
+    private static HindsightException pastLimit(Token at, String limit) {
+      return new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "line %d, column %d: %s".formatted(at.beginLine, at.beginColumn, limit));
     }
 
     private Token read() {

@@ -3,6 +3,8 @@ package dev.hindsight.sparql;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.syntax.Element;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   /** What relative IRIs resolve against when nothing else is given. It names no real place. */
   public static final String DEFAULT_BASE = "http://hindsight.invalid/";
+
+  private static final int MAX_SEPARATORS_ON_OWN_STACK = 1000;
+  private static final long BASE_STACK_BYTES = 1 << 20;
+  private static final long STACK_BYTES_PER_SEPARATOR = 256;
 
   private static final StencilCache STENCILS = new StencilCache();
 
@@ -42,7 +48,23 @@ public final class Queries {
 
   /** Parses an update, with the same errors and limits as {@link #parse}. */
   public static UpdateRequest parseUpdate(String text) {
-    return withinStack(() -> JenaParser.parseUpdate(withoutByteOrderMark(text), DEFAULT_BASE));
+    Supplier<UpdateRequest> parse =
+        () -> withinStack(() -> JenaParser.parseUpdate(withoutByteOrderMark(text), DEFAULT_BASE));
+    long separators = text.chars().filter(next -> next == '.' || next == ';').count();
+    if (separators <= MAX_SEPARATORS_ON_OWN_STACK) {
+      return parse.get();
+    }
+    // Jena recurses once for each triple and each operation, so long data needs a long stack.
+    Thread.Builder roomy =
+        Thread.ofPlatform()
+            .daemon()
+            .name("update-parser")
+            .stackSize(BASE_STACK_BYTES + STACK_BYTES_PER_SEPARATOR * separators);
+    try {
+      return CompletableFuture.supplyAsync(parse, roomy::start).join();
+    } catch (CompletionException failure) {
+      throw HindsightException.of(failure);
+    }
   }
 
   private static String withoutByteOrderMark(String text) {
@@ -59,7 +81,7 @@ public final class Queries {
       return work.get();
     } catch (StackOverflowError overflow) {
       throw new HindsightException(
-          ErrorCode.LIMIT_EXCEEDED, "the query is too long a chain of operators");
+          ErrorCode.LIMIT_EXCEEDED, "the text has too long a chain of operators or patterns");
     }
   }
 }

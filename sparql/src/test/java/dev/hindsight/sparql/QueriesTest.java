@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.jena.sparql.modify.request.UpdateData;
 import org.junit.jupiter.api.Test;
 
 class QueriesTest {
@@ -162,11 +163,24 @@ class QueriesTest {
             "ASK " + "{".repeat(50_000) + "}".repeat(50_000),
             "ASK { FILTER(1" + "+?x".repeat(50_000) + ") }",
             "ASK { ?s <urn:p>" + "/<urn:p>".repeat(200_000) + " ?o }",
+            "ASK {" + " BIND(1 AS ?x)".repeat(50_000) + "}",
             "ASK {" + " OPTIONAL { ?s ?p ?o }".repeat(600) + "}")) {
       assertEquals(ErrorCode.LIMIT_EXCEEDED, refusal(text).code());
     }
     String wide = "ASK { FILTER(?x = 0" + " || ?x = 1".repeat(5_000) + ") }";
     assertEquals(2, parse(wide).parameters().length);
+  }
+
+  @Test
+  void updatesMayHoldAnyNumberOfTriplesAndOperations() {
+    String triples = "INSERT DATA {" + "[] a 1 .".repeat(100_000) + "}";
+    assertEquals(
+        100_000,
+        ((UpdateData) Queries.parseUpdate(triples).getOperations().getFirst()).getQuads().size());
+    assertEquals(50_000, Queries.parseUpdate("CLEAR ALL;".repeat(50_000)).getOperations().size());
+    assertEquals(
+        ErrorCode.QUERY_SYNTAX,
+        assertThrows(HindsightException.class, () -> Queries.parseUpdate(triples + "}")).code());
   }
 
   @Test
