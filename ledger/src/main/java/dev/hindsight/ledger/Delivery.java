@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * open while the next is tried, so neither a pause nor a slow disk makes it fail. On one thread.
  */
 final class Delivery<T> {
-  private static final long RETRY_MILLIS = 25;
+  private static final long FIRST_RETRY_MILLIS = 25;
+
+  /**
+   * Thousands of writes may be waiting for one slow leader. Their retries must not add to its work.
+   */
+  private static final long LAST_RETRY_MILLIS = 250;
 
   private final Members members;
   private final byte[] request;
@@ -29,7 +34,9 @@ final class Delivery<T> {
   private final ScheduledExecutorService home = Timers.current();
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Set<String> awaited = new HashSet<>();
-  private final List<String> order;
+  private List<String> order;
+  private int turn;
+  private long retryMillis = FIRST_RETRY_MILLIS;
   private long leftMillis;
   private int offers;
   private boolean maybeTaken;
@@ -73,10 +80,15 @@ final class Delivery<T> {
     if (awaited.size() == order.size()) {
       return;
     }
-    while (!awaited.add(order.get(offers % order.size()))) {
-      offers++;
+    if (order != members.preferred()) {
+      // Another request has found the member that answers.
+      order = members.preferred();
+      turn = 0;
     }
-    String member = order.get(offers % order.size());
+    while (!awaited.add(order.get(turn % order.size()))) {
+      turn++;
+    }
+    String member = order.get(turn++ % order.size());
     int offer = ++offers;
     members
         .call(member, request, leftMillis)
@@ -99,13 +111,19 @@ final class Delivery<T> {
                         note(HindsightException.of(failure));
                         if (offer == offers) {
                           requireNonNull(timer).cancel(false);
-                          offerAfter(offer < order.size() ? 0 : RETRY_MILLIS);
+                          offerAfter(offer < order.size() ? 0 : backOff());
                         }
                       } catch (HindsightException refusal) {
                         requireNonNull(timer).cancel(false);
                         result.completeExceptionally(refusal);
                       }
                     }));
+  }
+
+  private long backOff() {
+    long millis = retryMillis;
+    retryMillis = Math.min(2 * millis, LAST_RETRY_MILLIS);
+    return millis;
   }
 
   /** Throws a failure that asking again would not mend. */

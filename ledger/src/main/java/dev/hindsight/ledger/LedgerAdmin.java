@@ -57,7 +57,7 @@ public final class LedgerAdmin {
    * commits if one of them has lost data and only an absent member has it.
    */
   public void override() {
-    rebuild(List.of(), CommitRecord.builder());
+    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder());
   }
 
   /**
@@ -109,11 +109,6 @@ public final class LedgerAdmin {
             + now.stream()
                 .map(status -> status.name() + " is " + status.state())
                 .collect(Collectors.joining("; ")));
-  }
-
-  /** As above, with the layout that the ledger has. */
-  public void rebuild(List<ReplicaReport> replicas, CommitRecordBuilder contents) {
-    rebuild(Layout.EMPTY, replicas, contents);
   }
 
   private boolean isWorking(List<MemberStatus> statuses) {

@@ -28,6 +28,9 @@ public final class LedgerState {
   /** After a restore, versions and incarnations skip this far, past any that were lost unseen. */
   static final long RESTORE_GAP = 1_000_000_000;
 
+  /** The whole catalog must fit in one message to a starting gateway. */
+  static final int MAX_GRAPHS = 250_000;
+
   static final int MAX_SETTINGS = 1024;
   static final int MAX_SETTING_CHARACTERS = 16_384;
   private static final int MAX_UNAPPLIED_COMMITS = 200_000;
@@ -140,11 +143,16 @@ public final class LedgerState {
     if (reads != null && recent.changed(reads)) {
       return new Refused(Reason.READ_CHANGED, "what the update read has changed");
     }
+    Catalog next;
     try {
-      catalog = catalog.apply(record);
+      next = catalog.apply(record);
     } catch (HindsightException conflict) {
       return new Refused(Reason.GRAPH_HOME, conflict.getMessage());
     }
+    if (next.graphs().size() > Math.max(MAX_GRAPHS, catalog.graphs().size())) {
+      return abort(record.id(), invalid("a cluster has at most " + MAX_GRAPHS + " graphs"));
+    }
+    catalog = next;
     long version = catalog.version();
     List<Long> previous = new ArrayList<>();
     for (int i = 0; i < record.shards().length; i++) {

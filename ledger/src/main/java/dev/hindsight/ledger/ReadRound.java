@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRound {
   record Result(Catalog catalog, long paceNanos) {}
 
-  private static final long HEDGE_MILLIS = 4;
+  private static final long HEDGE_NANOS = 4_000_000;
   private static final long RETRY_MILLIS = 20;
 
   /** Retries are counted, not timed, so that a pause of this process fails nothing. */
@@ -63,8 +63,9 @@ final class ReadRound {
     this.home = home;
   }
 
-  CompletableFuture<Result> run() {
-    timer = home.schedule(() -> retry(RETRIES), HEDGE_MILLIS, TimeUnit.MILLISECONDS);
+  /** A ledger that has asked for a slow pace is busy, and is given that much longer. */
+  CompletableFuture<Result> run(long lastPaceNanos) {
+    timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + lastPaceNanos, TimeUnit.NANOSECONDS);
     members.preferred().subList(0, members.majority()).forEach(this::ask);
     return result;
   }

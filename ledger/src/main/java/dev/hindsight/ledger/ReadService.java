@@ -26,8 +26,8 @@ final class ReadService {
 
   private static final long LEAST_PACE_NANOS = 500_000;
 
-  /** With many gateways each is asked to slow down, so that all make 50,000 rounds a second. */
-  private static final long PACE_NANOS_PER_READER = 20_000;
+  /** With many gateways each is asked to slow down, so that all make 20,000 rounds a second. */
+  private static final long PACE_NANOS_PER_READER = 50_000;
 
   private static final long CENSUS_NANOS = 1_000_000_000;
   private static final int MAX_WATCHES = 100_000;

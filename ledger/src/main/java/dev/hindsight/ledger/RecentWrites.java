@@ -19,7 +19,8 @@ final class RecentWrites {
 
   private static final int PREDICATE_BUCKETS = 4096;
 
-  private record Written(long version, CommitRecord record, int weight) {}
+  /** Kept encoded: as objects, each record is twenty things for the collector to copy. */
+  private record Written(long version, byte[] record, int weight) {}
 
   private final ArrayDeque<Written> window = new ArrayDeque<>();
   private final long[] changedByPredicate = new long[PREDICATE_BUCKETS];
@@ -62,7 +63,7 @@ final class RecentWrites {
     }
     return window.reversed().stream()
         .takeWhile(written -> written.version > reads.version())
-        .map(Written::record)
+        .map(written -> CommitRecord.decode(new Decoder(written.record)))
         .anyMatch(reads.overlap());
   }
 
@@ -72,7 +73,9 @@ final class RecentWrites {
       List<CommitRecord.Key> keys = effect.keys();
       size += 1 + (keys == null ? 2 * Degrees.HEAVIEST : keys.size());
     }
-    window.add(new Written(version, record, size));
+    Encoder out = new Encoder(256);
+    record.encode(out);
+    window.add(new Written(version, out.toBytes(), size));
     weight += size;
   }
 
@@ -83,7 +86,9 @@ final class RecentWrites {
   void encode(Encoder out) {
     out.number(forgottenThrough).number(everythingChanged);
     Arrays.stream(changedByPredicate).forEach(out::number);
-    out.list(window, (_, written) -> written.record.encode(out.number(written.version)));
+    out.list(
+        window,
+        (_, written) -> out.number(written.version).raw(written.record, 0, written.record.length));
   }
 
   static RecentWrites decode(Decoder in) {

@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RemoteLedger implements LedgerClient {
   static final int MAX_COMMAND_BYTES = 15 << 20;
 
+  private static final int MAX_OPEN_COMMANDS = 20_000;
   private static final long SUBMIT_PATIENCE_MILLIS = 150;
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
   private static final long LOOK_UP_PATIENCE_MILLIS = 25;
@@ -28,6 +30,7 @@ final class RemoteLedger implements LedgerClient {
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
   private final Snapshots snapshots;
+  private final Semaphore openCommands = new Semaphore(MAX_OPEN_COMMANDS);
   private volatile boolean closed;
 
   RemoteLedger(Network network, List<String> members) {
@@ -60,6 +63,11 @@ final class RemoteLedger implements LedgerClient {
     if (closed) {
       return stopping();
     }
+    if (!openCommands.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new HindsightException(
+              ErrorCode.OVERLOADED, "this node has too many writes waiting for the ledger"));
+    }
     Delivery<Receipt> delivery =
         new Delivery<>(
             leaderFirst, request, SUBMIT_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, Receipt::decode);
@@ -67,6 +75,7 @@ final class RemoteLedger implements LedgerClient {
         .run()
         .handle(
             (receipt, failure) -> {
+              openCommands.release();
               if (failure != null) {
                 HindsightException cause = HindsightException.of(failure);
                 throw delivery.maybeTaken() ? unknown(cause.getMessage()) : cause;

@@ -7,6 +7,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,16 @@ final class ShardHistory {
   private static final int REMEMBERED_NONCES = 8;
 
   /** {@code holders} are the incarnations that had staged it. */
-  private record Commit(Link link, List<Long> holders) {}
+  private record Commit(Link link, long[] holders) {
+    Commit(Link link, List<Long> holders) {
+      this(link, holders.stream().mapToLong(Long::longValue).toArray());
+    }
+
+    boolean isHeldBy(Life life) {
+      return life.applied >= link.version()
+          || Arrays.stream(holders).anyMatch(holder -> holder == life.incarnation);
+    }
+  }
 
   /** A replica's current life. {@code nonces} are those of its last few starts, newest first. */
   private record Life(long incarnation, long applied, List<Long> nonces) {}
@@ -132,15 +142,7 @@ final class ShardHistory {
     int minority = (voters.size() - 1) / 2;
     return candidates.stream().filter(life -> life.applied >= truncatedThrough).count() > minority
         && commits.stream()
-            .allMatch(
-                commit ->
-                    candidates.stream()
-                            .filter(
-                                life ->
-                                    life.applied >= commit.link.version()
-                                        || commit.holders.contains(life.incarnation))
-                            .count()
-                        > minority);
+            .allMatch(commit -> candidates.stream().filter(commit::isHeldBy).count() > minority);
   }
 
   /** Adds what replicas know beyond this history. */
@@ -166,7 +168,7 @@ final class ShardHistory {
             commits,
             (_, commit) -> {
               Codec.link(out, commit.link);
-              out.list(commit.holders, Encoder::number);
+              Arrays.stream(commit.holders).forEach(out.number(commit.holders.length)::number);
             });
     out.number(lives.size());
     lives.forEach(

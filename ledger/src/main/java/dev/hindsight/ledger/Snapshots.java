@@ -72,7 +72,7 @@ final class Snapshots {
     }
     beganNanos = System.nanoTime();
     new ReadRound(members, copy, readerId, home)
-        .run()
+        .run(paceNanos)
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {

@@ -170,6 +170,16 @@ class LedgerStateTest {
   }
 
   @Test
+  void aWriteThatWouldPassTheLimitOnGraphsIsRefused() {
+    CommitRecordBuilder graphs = CommitRecord.builder();
+    IntStream.range(0, LedgerState.MAX_GRAPHS).forEach(i -> graphs.graph(iri("g" + i), 0));
+
+    assertRefused(
+        Reason.INVALID, state.execute(Writes.commit(graphs.build(Writes.id(0)), List.of())));
+    assertEquals(2, state.catalog().graphs().size());
+  }
+
+  @Test
   void anUpdateIsRefusedOnlyIfWhatItReadHasChanged() {
     state.execute(write("s", "p", holders));
     Term[] written = {iri("s"), iri("p"), iri("o")};
