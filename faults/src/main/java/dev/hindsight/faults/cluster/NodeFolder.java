@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a bad disk or a careless operator does to a node's files. */
@@ -25,17 +27,26 @@ public record NodeFolder(Path path) {
     Programs.run("cp", "-a", other.path.resolve("."), path);
   }
 
+  /** A file's name without its numbers. Each kind is as likely to be hit, however few it has. */
+  private static String kind(Path file) {
+    return String.valueOf(file.getFileName()).replaceAll("[0-9a-f-]{8,}|[0-9]", "");
+  }
+
   /** Flips one bit, or cuts the file short, in each of a few files. Says what it did. */
   public List<String> damage(SplittableRandom random, boolean cut) throws IOException {
-    List<Path> files;
+    List<List<Path>> kinds;
     try (Stream<Path> all = Files.walk(path)) {
-      files =
-          all.filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
-              .sorted()
-              .toList();
+      kinds =
+          List.copyOf(
+              all.filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+                  .sorted()
+                  .collect(
+                      Collectors.groupingBy(NodeFolder::kind, TreeMap::new, Collectors.toList()))
+                  .values());
     }
     List<String> done = new ArrayList<>();
-    for (int left = random.nextInt(1, 4); left > 0 && !files.isEmpty(); left--) {
+    for (int left = random.nextInt(1, 4); left > 0 && !kinds.isEmpty(); left--) {
+      List<Path> files = kinds.get(random.nextInt(kinds.size()));
       Path file = files.get(random.nextInt(files.size()));
       try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
         // Logs are padded with zeros, in which damage would prove little.
