@@ -9,10 +9,10 @@ package dev.hindsight.learning;
  */
 final class Lease {
   static final long TERM_NANOS = 34_000_000_000L;
-  static final long GRACE_NANOS = 8_000_000_000L;
+  static final long GRACE_NANOS = 6_000_000_000L;
 
-  private static final long EARLIEST_RENEWAL_NANOS = 15_000_000_000L;
-  private static final long RENEWAL_WINDOW_NANOS = 15_000_000_000L;
+  private static final long EARLIEST_RENEWAL_NANOS = 14_000_000_000L;
+  private static final long RENEWAL_WINDOW_NANOS = 14_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000_000L;
 
   private boolean granted;

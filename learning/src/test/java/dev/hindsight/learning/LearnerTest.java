@@ -148,18 +148,22 @@ class LearnerTest {
 
   @Test
   void aRunThatBlowsItsBudgetIsPlannedAgainAndGivesTheSameRows() {
-    String hubs = misjudged.equals("left") ? "b" : "a";
-    int store = misjudged.equals("left") ? 2 : 1;
-    stores.insert(
-        0, List.of(quad(0, "odd", "has", "hub"), quad(0, "odd", "has", misjudged + "-0")));
-    stores.insert(
-        store,
-        IntStream.range(0, 5_000)
-            .mapToObj(target -> quad(store, "hub", hubs, "t" + target))
-            .toList());
-    misjudged = work(text("left", 0), true) > work(text("right", 0), true) ? "left" : "right";
+    // Each hub has a great many of what its side has few of, and none of the other predicate.
+    for (String side : List.of("left", "right")) {
+      int store = side.equals("left") ? 2 : 1;
+      stores.insert(
+          0,
+          List.of(
+              quad(0, side + GROUPS, "has", side + "-hub"),
+              quad(0, side + GROUPS, "has", side + "-0")));
+      stores.insert(
+          store,
+          IntStream.range(0, 60_000)
+              .mapToObj(target -> quad(store, side + "-hub", store == 1 ? "a" : "b", "t" + target))
+              .toList());
+    }
     learn(learner);
-    String text = text(misjudged, 0).replace(":" + misjudged + "0", ":odd");
+    String text = text(misjudged, GROUPS);
 
     Answer answer = run(learner, text, false);
 
