@@ -44,6 +44,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final StagingLog log;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
+  private final Rehearsals rehearsals = new Rehearsals(threads);
   private Map<WriteId, Batch> staged = new HashMap<>();
   private volatile long lastLoadVersion;
   private int rounds;
@@ -120,6 +121,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
     pin(id, batch);
     return Blocking.run(threads, () -> shelf.obtain(batch.files(), nodes))
+        .thenCompose(_ -> rehearsals.start(store(), changeOf(batch)))
         .thenCompose(_ -> logStaged(id, batch));
   }
 
@@ -170,7 +172,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
     }
-    store().apply(commit.link().version(), changeOf(commit.batch()));
+    Change change = changeOf(commit.batch());
+    store().apply(commit.link().version(), change, rehearsals.take(change));
   }
 
   private Change changeOf(Batch batch) {
@@ -249,6 +252,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       // A peer that is copying will want the history that follows its checkpoint.
       if (!loans.expire()) {
         shelf.sweep(this::flushLoads);
+        rehearsals.sweep();
         if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
           if (!Fiber.await(log.trim(store().durableVersion()))) {
             Fiber.await(log.trim(store().flush()));

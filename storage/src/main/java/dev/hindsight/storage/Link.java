@@ -1,8 +1,6 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,30 +52,9 @@ final class Link {
     return new Link(base, capacity, ids, layer.termCount());
   }
 
-  /**
-   * Links segments that go on a stack that is not empty, by merging their dictionaries. Linking one
-   * after another would look each term up in all the earlier ones.
-   */
-  static List<Link> of(Stack below, List<Segment> segments) {
-    int[] bases = new int[segments.size() + 1];
-    int[][] ids = new int[segments.size()][];
-    bases[0] = below.idCount();
-    for (int i = 0; i < ids.length; i++) {
-      ids[i] = new int[segments.get(i).termCount() + 1];
-      bases[i + 1] = Math.addExact(bases[i], segments.get(i).termCount());
-    }
-    Slice scratch = new Slice();
-    int id = 0;
-    for (TermUnion union = new TermUnion(segments); union.advance(); ) {
-      if (union.isNew) {
-        id = below.find(union.term.array(), 0, union.term.length(), scratch);
-        id = id == 0 ? bases[union.segment] + union.ordinal : id;
-      }
-      ids[union.segment][union.ordinal] = id;
-    }
-    return IntStream.range(0, ids.length)
-        .mapToObj(i -> new Link(bases[i], ids[i].length - 1, ids[i], ids[i].length - 1))
-        .toList();
+  /** Takes over the ids of all of a segment's terms, by ordinal. */
+  static Link ofIds(int base, int[] ids) {
+    return new Link(base, ids.length - 1, base == 0 ? new int[0] : ids, ids.length - 1);
   }
 
   /** Takes in the terms that a delta has gained. */

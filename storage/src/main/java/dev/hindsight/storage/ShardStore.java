@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -108,6 +110,31 @@ public final class ShardStore implements AutoCloseable {
    * remove those at any time. A bad file fails the call and changes nothing.
    */
   public void apply(long version, Change change) {
+    apply(version, change, Map.of());
+  }
+
+  /**
+   * Does the slow part of applying some segments beforehand, while changes go on being applied. The
+   * files must not change before they are.
+   */
+  public Rehearsal rehearse(List<Path> files) {
+    List<Segment> segments = new ArrayList<>();
+    Generation generation = timeline.hold(Long.MAX_VALUE);
+    try {
+      for (Path file : files) {
+        segments.add(Segment.open(file, false));
+      }
+      return new Rehearsal(generation.sealed, segments);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      segments.forEach(Segment::release);
+      generation.release();
+    }
+  }
+
+  /** Like {@link #apply(long, Change)}, using up rehearsals of the change's two lists of files. */
+  public void apply(long version, Change change, Map<List<Path>, Rehearsal> rehearsed) {
     maintenance.checkInService();
     if (version <= timeline.applied()) {
       throw new IllegalArgumentException(
@@ -119,9 +146,18 @@ public final class ShardStore implements AutoCloseable {
       List<Path> links = new ArrayList<>();
       adopt(change.subtractedSegments(), true, subtracted, links);
       adopt(change.addedSegments(), false, added, links);
+      Map<Layer, Rehearsal> rehearsals = new HashMap<>();
+      rehearsed.forEach(
+          (files, rehearsal) -> {
+            if (files.equals(change.addedSegments())) {
+              rehearsals.put(added.getFirst(), rehearsal);
+            } else if (files.equals(change.subtractedSegments())) {
+              rehearsals.put(subtracted.getFirst(), rehearsal);
+            }
+          });
       maintenance.run(
           () -> {
-            if (timeline.apply(version, change, subtracted, added)) {
+            if (timeline.apply(version, change, subtracted, added, rehearsals)) {
               maintenance.flushSoon();
             }
           });

@@ -4,6 +4,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** Layers, oldest first, under one numbering of terms. Immutable. */
 final class Stack {
@@ -26,15 +27,15 @@ final class Stack {
 
   /** Takes time in proportion to the new layers' terms. */
   Stack plus(List<Layer> more) {
+    return plus(more, Map.of());
+  }
+
+  /** As above, but quicker for runs of segments with a rehearsal, which is keyed by their first. */
+  Stack plus(List<Layer> more, Map<Layer, Rehearsal> rehearsals) {
     Stack stack = this;
     while (stack.layers.length < layers.length + more.size()) {
       List<Layer> rest = more.subList(stack.layers.length - layers.length, more.size());
-      List<Segment> run =
-          rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
-      List<Link> added =
-          run.isEmpty() || stack.layers.length == 0
-              ? List.of(Link.of(stack, rest.getFirst(), rest.getFirst().termCount()))
-              : Link.of(stack, run);
+      List<Link> added = stack.linkNext(rest, rehearsals);
       for (int i = 0; i < added.size(); i++) {
         stack = stack.plus(rest.get(i), added.get(i));
       }
@@ -42,12 +43,36 @@ final class Stack {
     return stack;
   }
 
-  /** A stack of other layers, which keeps the links of those that it starts with too. */
-  Stack rebuilt(List<Layer> wanted) {
+  private List<Link> linkNext(List<Layer> rest, Map<Layer, Rehearsal> rehearsals) {
+    Layer first = rest.getFirst();
+    Rehearsal rehearsal = rehearsals.get(first);
+    List<Segment> run =
+        rest.stream()
+            .takeWhile(
+                layer ->
+                    layer instanceof Segment && (layer == first || !rehearsals.containsKey(layer)))
+            .map(Segment.class::cast)
+            .toList();
+    if (rehearsal != null) {
+      return rehearsal.links(this, run.subList(0, rehearsal.segmentCount()));
+    }
+    return run.isEmpty() || layers.length == 0
+        ? List.of(Link.of(this, first, first.termCount()))
+        : new Rehearsal(this, run).links(this, run);
+  }
+
+  /** How many of the lowest layers are the very same, and so number their terms alike. */
+  int sharedLevels(List<Layer> other) {
     int same = 0;
-    while (same < Math.min(layers.length, wanted.size()) && layers[same] == wanted.get(same)) {
+    while (same < Math.min(layers.length, other.size()) && layers[same] == other.get(same)) {
       same++;
     }
+    return same;
+  }
+
+  /** A stack of other layers, which keeps the links of those that it starts with too. */
+  Stack rebuilt(List<Layer> wanted) {
+    int same = sharedLevels(wanted);
     return resized(same).plus(wanted.subList(same, wanted.size()));
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -80,7 +81,11 @@ final class Timeline {
 
   /** Applies a change, with its segments opened. Returns whether that sealed anything. */
   synchronized boolean apply(
-      long version, Change change, List<Segment> subtracted, List<Segment> added) {
+      long version,
+      Change change,
+      List<Segment> subtracted,
+      List<Segment> added,
+      Map<Layer, Rehearsal> rehearsals) {
     long entries =
         (long) change.clearedGraphs().size() + change.deletes().size() + change.inserts().size();
     boolean large = entries > MAX_DELTA_ENTRIES || !subtracted.isEmpty() || !added.isEmpty();
@@ -89,10 +94,10 @@ final class Timeline {
       List<Layer> layers = new ArrayList<>(subtracted);
       fill(change, layers);
       layers.addAll(added);
-      seal(version, layers, 0);
+      seal(version, layers, rehearsals, 0);
     } else if (entries > 0) {
       if (full) {
-        seal(applied, List.of(), (int) entries);
+        seal(applied, List.of(), Map.of(), (int) entries);
       }
       Generation current = current();
       change.clearedGraphs().forEach(current.delta::clear);
@@ -123,14 +128,14 @@ final class Timeline {
   /** Seals the delta, so that the sealed layers are the state at the applied version. */
   synchronized long seal() {
     if (current().delta.size() > 0) {
-      seal(applied, List.of(), 0);
+      seal(applied, List.of(), Map.of(), 0);
     }
     return applied;
   }
 
-  private void seal(long version, List<Layer> more, int room) {
+  private void seal(long version, List<Layer> more, Map<Layer, Rehearsal> rehearsals, int room) {
     Generation current = current();
-    Stack sealed = current.at(Long.MAX_VALUE).plus(more);
+    Stack sealed = current.at(Long.MAX_VALUE).plus(more, rehearsals);
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
     Generation next = new Generation(version, sealed, new Delta(capacity));

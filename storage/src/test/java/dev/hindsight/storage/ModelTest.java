@@ -80,7 +80,21 @@ class ModelTest {
     held.keySet().forEach(ShardView::close);
   }
 
+  /** Segments are often rehearsed first, and the store then changes before they are applied. */
   private void apply(ShardStore store, Change change) {
+    Map<List<Path>, Rehearsal> rehearsed = new HashMap<>();
+    for (List<Path> files : List.of(change.subtractedSegments(), change.addedSegments())) {
+      if (!files.isEmpty() && random.nextInt(3) > 0) {
+        rehearsed.put(files, store.rehearse(files));
+      }
+    }
+    while (!rehearsed.isEmpty() && random.nextInt(3) > 0) {
+      apply(store, change());
+      if (random.nextBoolean()) {
+        store.flush();
+        store.awaitIdle();
+      }
+    }
     Set<Quad> quads = new HashSet<>(history.lastEntry().getValue());
     quads.removeIf(quad -> change.clearedGraphs().contains(quad.graph()));
     change.subtractedSegments().forEach(file -> contents.get(file).forEach(quads::remove));
@@ -88,7 +102,7 @@ class ModelTest {
     quads.addAll(change.inserts());
     change.addedSegments().forEach(file -> quads.addAll(contents.get(file)));
     long version = history.lastKey() + 1 + random.nextInt(3);
-    store.apply(version, change);
+    store.apply(version, change, rehearsed);
     history.put(version, quads);
     log.put(version, change);
   }
