@@ -97,6 +97,7 @@ final class DemoCommand implements Callable<Integer> {
     System.out.printf(
         """
         Streaming %.0f queries a second, some with planner=baseline. Console: %s/
+        The first seconds are slow on both sides, while the JVMs warm up.
 
                  baseline, ms      learned, ms
          time    mean     p99     mean     p99   learned mean / baseline mean

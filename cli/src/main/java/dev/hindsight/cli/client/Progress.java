@@ -2,9 +2,7 @@ package dev.hindsight.cli.client;
 
 import java.util.function.Supplier;
 
-/**
- * One line of progress on standard error: redrawn on a terminal, repeated now and then elsewhere.
- */
+/** One line of progress: redrawn on a terminal, and repeated now and then elsewhere. */
 public final class Progress implements AutoCloseable {
   private final boolean terminal = onTerminal();
   private final long intervalNanos = terminal ? 100_000_000L : 5_000_000_000L;
@@ -22,7 +20,7 @@ public final class Progress implements AutoCloseable {
       shownAtNanos = System.nanoTime();
       drawn = terminal;
       String line = text.get();
-      System.err.print(terminal ? "\r\033[K" + line : line + "\n");
+      System.out.print(terminal ? "\r\033[K" + line : line + "\n");
     }
   }
 
@@ -31,7 +29,7 @@ public final class Progress implements AutoCloseable {
   public synchronized void close() {
     if (drawn) {
       drawn = false;
-      System.err.print("\r\033[K");
+      System.out.print("\r\033[K");
     }
   }
 }

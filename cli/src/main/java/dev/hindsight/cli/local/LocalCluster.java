@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,16 +170,16 @@ public final class LocalCluster {
    * @param progress hears the number of nodes that are ready
    */
   public void up(IntConsumer progress) throws IOException {
-    Map<String, Process> started = new LinkedHashMap<>();
+    List<NodeProcess> started = new ArrayList<>();
     try (Operator operator = connect()) {
       for (String name : names()) {
         if (process(name).find().isEmpty()) {
-          started.put(name, launch(name));
+          started.add(launch(name));
         }
       }
       await(operator, names(), started, NodeState::isReady, progress);
     } catch (IOException | RuntimeException failure) {
-      started.values().forEach(process -> process.destroyForcibly().onExit().join());
+      started.forEach(NodeProcess::kill);
       throw failure;
     }
   }
@@ -190,26 +189,27 @@ public final class LocalCluster {
    */
   public void start(String name) throws IOException {
     Usage.require(process(name).find().isEmpty(), name + " is already running");
-    Map<String, Process> started = Map.of(name, launch(name));
+    List<NodeProcess> started = List.of(launch(name));
     try (Operator operator = connect()) {
       await(operator, List.of(name), started, NodeState::answers, _ -> {});
     }
   }
 
-  private Process launch(String name) throws IOException {
+  private NodeProcess launch(String name) throws IOException {
     requireLocal();
-    return process(name).start(Sizing.ofThisMachine(config));
+    NodeProcess process = process(name);
+    process.start(Sizing.ofThisMachine(config));
+    return process;
   }
 
   private void await(
       Operator operator,
       List<String> nodes,
-      Map<String, Process> started,
+      List<NodeProcess> started,
       Predicate<NodeState> goal,
       IntConsumer progress)
       throws IOException {
     List<String> waiting = new ArrayList<>(nodes);
-    Predicate<String> exited = name -> started.containsKey(name) && !started.get(name).isAlive();
     Patience.await(
         START_LIMIT,
         () -> {
@@ -222,11 +222,11 @@ public final class LocalCluster {
                     }
                   });
           progress.accept(nodes.size() - waiting.size());
-          return waiting.isEmpty() || nodes.stream().anyMatch(exited);
+          return waiting.isEmpty() || started.stream().anyMatch(NodeProcess::hasExited);
         });
-    Optional<String> dead = nodes.stream().filter(exited).findFirst();
+    Optional<NodeProcess> dead = started.stream().filter(NodeProcess::hasExited).findFirst();
     if (dead.isPresent()) {
-      throw process(dead.get()).exitFailure();
+      throw dead.get().exitFailure();
     }
     if (!waiting.isEmpty()) {
       throw new HindsightException(

@@ -7,8 +7,8 @@ import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.node.Node;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,14 @@ import java.util.Optional;
  * which may be emptied or swapped while the node is stopped.
  */
 public final class NodeProcess {
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  /**
+   * Starts a command, with its output added to the file $0, and prints its id. In a process group
+   * of its own it outlives the terminal. It must not have a session of its own: Linux shares CPU
+   * equally among sessions, which would give a gateway's many loops no more than one replica gets.
+   */
+  private static final String DETACH =
+      "set -m; trap '' HUP; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
+
   private static final long MAX_LOG_BYTES = 16 << 20;
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -66,24 +73,35 @@ public final class NodeProcess {
   }
 
   public Optional<ProcessHandle> find() {
+    return lastStarted()
+        .filter(process -> process.info().commandLine().orElse("").contains(marker()));
+  }
+
+  private Optional<ProcessHandle> lastStarted() {
     try {
-      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
-          .filter(process -> process.info().commandLine().orElse("").contains(marker()));
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()));
     } catch (IOException | NumberFormatException none) {
       return Optional.empty();
     }
   }
 
-  Process start(Sizing sizing) throws IOException {
+  /** A killed process loses its command line at once, but its sockets only after its memory. */
+  private void awaitRemains() {
+    lastStarted()
+        .filter(process -> process.info().commandLine().isEmpty())
+        .ifPresent(process -> Patience.await(Duration.ofSeconds(10), () -> hasGone(process)));
+  }
+
+  void start(Sizing sizing) throws IOException {
     for (String folder : List.of("logs", "pids")) {
       Files.createDirectories(cluster.resolve(folder));
     }
     Files.createDirectories(folder());
-    List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
-      // In a session of its own, the node outlives the terminal that started it.
-      command.add(SETSID.toString());
+    awaitRemains();
+    if (log().toFile().length() > MAX_LOG_BYTES) {
+      Files.delete(log());
     }
+    List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, log().toString()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker());
     command.addAll(COMMON_OPTIONS);
@@ -95,18 +113,12 @@ public final class NodeProcess {
             name(),
             folder().toString(),
             String.valueOf(sizing.loops(node))));
-    File log = log().toFile();
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
-            .redirectOutput(
-                log.length() > MAX_LOG_BYTES ? Redirect.to(log) : Redirect.appendTo(log))
-            .redirectErrorStream(true);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(Redirect.DISCARD);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("MALLOC_ARENA_MAX", "2");
-    Process process = builder.start();
-    Files.writeString(pidFile(), process.pid() + "\n");
-    return process;
+    try (InputStream id = builder.start().getInputStream()) {
+      Files.write(pidFile(), id.readAllBytes());
+    }
   }
 
   /** Says why the process ended, from the last line that it wrote. */
@@ -115,6 +127,11 @@ public final class NodeProcess {
     String last = lines.isEmpty() ? "no output" : lines.getLast().replace("hindsight: ", "");
     return new HindsightException(
         ErrorCode.NOT_READY, name() + " stopped: " + last.strip() + " (see " + log() + ")");
+  }
+
+  /** Whether the process that was last started has ended. Only for just after a start. */
+  boolean hasExited() {
+    return lastStarted().map(NodeProcess::hasGone).orElse(true);
   }
 
   /** Ends the process at once, as a crash would, and waits until it has gone. */
@@ -129,8 +146,11 @@ public final class NodeProcess {
 
   /** A dead process counts as alive until its parent collects it, which some parents never do. */
   static boolean hasGone(ProcessHandle process) {
-    String[] threads = new File("/proc/" + process.pid() + "/task").list();
-    return !process.isAlive()
-        || (process.info().command().isEmpty() && (threads == null || threads.length <= 1));
+    try {
+      String status = Files.readString(Path.of("/proc", String.valueOf(process.pid()), "status"));
+      return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    } catch (IOException noSuchEntry) {
+      return !process.isAlive();
+    }
   }
 }

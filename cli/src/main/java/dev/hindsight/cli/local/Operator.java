@@ -11,6 +11,7 @@ import dev.hindsight.cli.node.NodeControl;
 import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
@@ -89,8 +90,16 @@ public final class Operator implements AutoCloseable {
             .filter(name -> reports.getOrDefault(name, NodeReport.UNREACHABLE).state().isReady())
             .count();
     if (answering > members.size() / 2) {
-      return layout();
+      try {
+        return layout();
+      } catch (HindsightException justFailed) {
+        return notedLayout();
+      }
     }
+    return notedLayout();
+  }
+
+  private Layout notedLayout() throws IOException {
     String noted = Files.exists(layoutFile) ? TextFiles.read(layoutFile) : "";
     return noted.startsWith(layoutHeading())
         ? Layout.decode(

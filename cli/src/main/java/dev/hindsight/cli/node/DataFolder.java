@@ -7,13 +7,15 @@ import dev.hindsight.cli.config.TextFiles;
 import dev.hindsight.cli.config.Usage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's folder, held by one process at a time and never mistaken for another node's. */
 final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String HEADING = "hindsight node folder, format 1: ";
 
   private final Path root;
@@ -24,30 +26,47 @@ final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  static DataFolder claim(Path root, String cluster, String node) throws IOException {
+  /** Another node's folder is refused, or with {@code takeOver} has its content set aside. */
+  static DataFolder claim(Path root, String cluster, String node, boolean takeOver)
+      throws IOException {
     Files.createDirectories(root);
     FileChannel channel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    FileLock held = channel.tryLock();
-    Usage.require(held != null, root + " is in use by another process");
+    try {
+      Usage.require(channel.tryLock() != null, root + " is in use by another process");
+      label(root, cluster, node, takeOver);
+      return new DataFolder(root, channel);
+    } catch (IOException | RuntimeException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  private static void label(Path root, String cluster, String node, boolean takeOver)
+      throws IOException {
     Path label = root.resolve("node");
     String own = checked(HEADING + node + " of cluster " + cluster);
     String found = Files.exists(label) ? new String(Files.readAllBytes(label), UTF_8) : "";
     if (!found.equals(own)) {
       // A damaged label says nothing, and must not keep the node from repairing itself.
       String claim = found.lines().findFirst().orElse("");
-      Usage.require(
-          !found.equals(checked(claim)),
-          root
-              + " belongs to "
-              + claim.replace(HEADING, "")
-              + ", not to "
-              + node
-              + " of "
-              + cluster);
+      if (found.equals(checked(claim))) {
+        String problem = root + " belongs to " + claim.replace(HEADING, "");
+        Usage.require(takeOver, problem + ", not to " + node + " of cluster " + cluster);
+        LOG.warn("{}; what it held is now in {}", problem, setAside(root));
+      }
       TextFiles.writePrivate(label, own);
     }
-    return new DataFolder(root, channel);
+  }
+
+  private static Path setAside(Path root) throws IOException {
+    Path aside = Files.createTempDirectory(root, "foreign-");
+    for (Role role : Role.values()) {
+      if (Files.exists(root.resolve(role.toString()))) {
+        Files.move(root.resolve(role.toString()), aside.resolve(role.toString()));
+      }
+    }
+    return aside;
   }
 
   private static String checked(String line) {

@@ -58,7 +58,7 @@ public final class Node {
   private Supplier<List<ShardStatus>> shards = List::of;
   private Supplier<Map<Integer, Long>> reads = Map::of;
 
-  private Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
+  Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
     this.config = ClusterConfig.read(configFile);
     this.self = config.node(name);
     this.secrets = Secrets.of(name, configFile);
@@ -68,12 +68,8 @@ public final class Node {
   /** The entry of a local cluster's processes: configuration, name, folder and loops. */
   public static void main(String[] arguments) {
     try {
-      run(
-          Path.of(arguments[0]),
-          arguments[1],
-          Path.of(arguments[2]),
-          Integer.parseInt(arguments[3]),
-          null);
+      new Node(Path.of(arguments[0]), arguments[1], null)
+          .run(Path.of(arguments[2]), Integer.parseInt(arguments[3]), true);
     } catch (IOException | RuntimeException failure) {
       System.exit(Usage.report(failure));
     }
@@ -83,17 +79,16 @@ public final class Node {
    * Runs a node until the process is told to end.
    *
    * @param loops 0 for the configuration's number, or else one a core
+   * @param managed whether the folder is this node's by its place, whatever was put in it
    */
-  static void run(Path configFile, String name, Path data, int loops, @Nullable String listenHost)
-      throws IOException {
-    Node node = new Node(configFile, name, listenHost);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stop));
-    Fiber.await(node.start(data, loops));
+  void run(Path data, int loops, boolean managed) throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+    Fiber.await(start(data, loops, managed));
   }
 
   /** The result fails if the node must not go on. */
-  private CompletableFuture<?> start(Path data, int loops) throws IOException {
-    DataFolder folder = keep(DataFolder.claim(data, config.id(), self.name()));
+  private CompletableFuture<?> start(Path data, int loops, boolean managed) throws IOException {
+    DataFolder folder = keep(DataFolder.claim(data, config.id(), self.name(), managed));
     NettyNetwork network =
         keep(secrets.connect(config, self.name(), loops > 0 ? loops : defaultLoops()));
     self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));

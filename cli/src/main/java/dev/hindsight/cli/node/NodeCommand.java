@@ -32,7 +32,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Usage.require(loops >= 0 && loops <= 256, "--loops must be from 1 to 256");
-    Node.run(config, name, data, loops, listen);
+    new Node(config, name, listen).run(data, loops, false);
     return 0;
   }
 }
