@@ -41,7 +41,7 @@ public final class Workload implements AutoCloseable {
   private static final int MAX_OPEN_PER_STREAM = 400;
   private static final int SURGE_QUERIES = 600;
   private static final long GROUP_MICROS = 3_000_000;
-  private static final long LAST_READ_MICROS = 180_000_000;
+  private static final long LAST_READ_MICROS = 60_000_000;
 
   private final Gateways gateways;
   private final Requests requests;
