@@ -78,7 +78,8 @@ final class Guard {
           current ->
               current
                   .toBaseline("the lease of plan " + selection.plan().id() + " ran out")
-                  .reserving(selection.plan()));
+                  .reserving(selection.plan())
+                  .expecting(selection.forecast()));
     }
   }
 
@@ -135,8 +136,8 @@ final class Guard {
       if (!concerned || selection == null) {
         continue;
       }
-      PreparedPlan reserve = selection.reserve();
-      if (isNews || (leased && reserve != null && reserve.id().equals(decision.plan()))) {
+      boolean runsAnother = !selection.pinned() && !selection.plan().id().equals(decision.plan());
+      if (isNews || (leased && !decision.isBaseline() && runsAnother)) {
         cell.update(current -> selector.decided(cell, current));
         cell.study.lease.probation();
         cell.study.queriesOfThisPlan = 0;

@@ -1,6 +1,7 @@
 package dev.hindsight.learning;
 
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
@@ -15,6 +16,7 @@ final class Intake {
   private static final long RARE_GAP_NANOS = 10_000_000_000L;
 
   private final LogClient log;
+  private final Decisions decisions;
   private final Explorer explorer;
   private final Guard guard;
   private long finished;
@@ -22,7 +24,8 @@ final class Intake {
   private long replanned;
   private double workMicros;
 
-  Intake(LogClient log, Explorer explorer, Guard guard) {
+  Intake(LogClient log, Decisions decisions, Explorer explorer, Guard guard) {
+    this.decisions = decisions;
     this.log = log;
     this.explorer = explorer;
     this.guard = guard;
@@ -40,6 +43,7 @@ final class Intake {
       study.lastSeenNanos = nowNanos;
       forecast(cell);
       guard.onTraffic(cell, nowNanos);
+      noteOwnChange(cell);
     }
   }
 
@@ -98,13 +102,39 @@ final class Intake {
     }
   }
 
+  /** Changes that the model or a lapsed lease made here, with no decision, are on record too. */
+  private void noteOwnChange(Cell cell) {
+    Selection selection = cell.selected();
+    Study study = cell.study;
+    String plan = selection.isLearned() ? selection.plan().id() : "";
+    if (plan.equals(study.notedPlan)) {
+      return;
+    }
+    study.notedPlan = plan;
+    Decision decision = decisions.current(cell.shape.id, cell.key);
+    if (!selection.pinned() && !plan.equals(decision == null ? "" : decision.plan())) {
+      study.note(
+          new Decision(
+              cell.shape.id,
+              cell.key,
+              0,
+              plan,
+              new byte[0],
+              0,
+              System.currentTimeMillis(),
+              selection.reason()));
+    }
+  }
+
   private static void forecast(Cell cell) {
     Selection selection = cell.selected();
     Runs runs = cell.study.history.runsOf(selection.plan().id());
     Forecast old = selection.forecast();
     Forecast next = Forecast.of(runs);
     // Each new selection starts a new fold, so a forecast that has settled is left alone.
+    // One with a plan in reserve keeps that plan's budget, so that the baseline cannot run long.
     if (next.runs() >= 2
+        && selection.reserve() == null
         && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
       cell.fanOuts = Map.copyOf(cell.study.history.steps());
       cell.selection.compareAndSet(selection, selection.expecting(next));

@@ -23,12 +23,26 @@ final class KnownShape {
   /** Owned by the learning thread. */
   final Traffic traffic = new Traffic();
 
+  private volatile int weighedCells;
+
   KnownShape(Shape shape) {
     id = shape.id();
     outline = Outline.of(shape);
     isReplayable =
         IntStream.range(0, outline.items())
             .noneMatch(item -> outline.describe(item).equals("SERVICE"));
+  }
+
+  /** Whether it has gained cells since it was last weighed. */
+  boolean hasGrown() {
+    return cells.size() > weighedCells;
+  }
+
+  /** Its memory, in units of up to a few kilobytes. */
+  int weigh() {
+    int count = Math.max(1, cells.size());
+    weighedCells = count;
+    return count * (6 + outline.items() + outline.shape().parameters() / 2);
   }
 
   /** The cell for a query's constants. One that skips history goes by the catalog alone. */

@@ -45,8 +45,8 @@ import org.slf4j.LoggerFactory;
 public final class Learner implements QueryRunner, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
 
-  /** In items of all shapes together, each shape counting as a few more. */
-  private static final long MAX_REMEMBERED_ITEMS = 60_000;
+  /** Room for about 5,000 classes of ordinary shapes. The least used shapes go first. */
+  private static final long MAX_WEIGHT = 60_000;
 
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_PER_FOLD = 4;
@@ -59,8 +59,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
   private final Cache<String, KnownShape> shapes =
       Caffeine.newBuilder()
-          .maximumWeight(MAX_REMEMBERED_ITEMS)
-          .<String, KnownShape>weigher((_, shape) -> 6 + shape.outline.items())
+          .maximumWeight(MAX_WEIGHT)
+          .<String, KnownShape>weigher((_, shape) -> shape.weigh())
           .executor(Runnable::run)
           .build();
   private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
@@ -101,7 +101,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
             laboratory,
             log);
     explorer = new Explorer(laboratory, selector, guard);
-    intake = new Intake(log, explorer, guard);
+    intake = new Intake(log, decisions, explorer, guard);
     controls = new Controls(decisions, guard);
   }
 
@@ -237,11 +237,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
   }
 
   private Cell cellOf(Query query) {
-    KnownShape shape = shapes.getIfPresent(query.shape().id());
-    return (shape != null
-            ? shape
-            : shapes.get(query.shape().id(), _ -> new KnownShape(query.shape())))
-        .cellOf(query);
+    KnownShape shape = shapes.get(query.shape().id(), _ -> new KnownShape(query.shape()));
+    if (shape.hasGrown()) {
+      shapes.asMap().replace(shape.id, shape, shape);
+    }
+    return shape.cellOf(query);
   }
 
   private KnownShape known(String id) {

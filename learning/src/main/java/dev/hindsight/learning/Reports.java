@@ -106,7 +106,9 @@ final class Reports {
     report.put("classes", planned(shape).map(cell -> shapeClass(cell, nowNanos)).toList());
     report.put(
         "changes",
-        decisions.all(shape.id).stream()
+        Stream.concat(
+                decisions.all(shape.id).stream(),
+                planned(shape).flatMap(cell -> cell.study.ownChanges.stream()))
             .sorted(Comparator.comparingLong(Decision::timeMillis))
             .map(Reports::change)
             .toList());

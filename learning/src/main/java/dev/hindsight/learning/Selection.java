@@ -44,6 +44,10 @@ record Selection(
     return ofBaseline(catalog, baseline, why, era);
   }
 
+  Selection asOf(Catalog later) {
+    return new Selection(later, baseline, plan, reserve, pinned, forecast, reason, era);
+  }
+
   Selection expecting(Forecast expected) {
     return new Selection(catalog, baseline, plan, reserve, pinned, expected, reason, era);
   }

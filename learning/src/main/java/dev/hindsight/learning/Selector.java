@@ -33,6 +33,9 @@ final class Selector {
   /** A smaller change in every estimate leaves what was learned standing. */
   private static final double MOVED_FACTOR = 1.6;
 
+  /** A smaller one still is not worth a search: the load was of other predicates. */
+  private static final double UNTOUCHED_FACTOR = 1.05;
+
   private final Decisions decisions;
   private final Supplier<SharedFanOuts> shared;
   private final Executor offLoop;
@@ -147,23 +150,17 @@ final class Selector {
   }
 
   private Selection recost(Cell cell, Selection old, Catalog catalog) {
+    Choices oldBaseline = cell.cost(catalog, Estimates.CATALOG, old.baseline().choices());
+    if (!moved(old.baseline().choices(), oldBaseline, UNTOUCHED_FACTOR)) {
+      return old.asOf(catalog);
+    }
     Choices fresh = cell.choose(catalog, Estimates.CATALOG);
     Estimates likeliest = beliefs(cell).likeliest();
     Choices current = cell.cost(catalog, likeliest, old.plan().choices());
-    Choices oldBaseline = cell.cost(catalog, Estimates.CATALOG, old.baseline().choices());
-    boolean sameBaseline = fresh.id() == oldBaseline.id();
-    if (sameBaseline
-        && !moved(old.baseline().choices(), fresh)
-        && !moved(old.plan().choices(), current)) {
-      return new Selection(
-          catalog,
-          old.baseline(),
-          old.plan(),
-          old.reserve(),
-          old.pinned(),
-          old.forecast(),
-          old.reason(),
-          old.era());
+    if (fresh.id() == oldBaseline.id()
+        && !moved(old.baseline().choices(), fresh, MOVED_FACTOR)
+        && !moved(old.plan().choices(), current, MOVED_FACTOR)) {
+      return old.asOf(catalog);
     }
     Selection next =
         Selection.ofBaseline(
@@ -182,14 +179,14 @@ final class Selector {
     return predicted(cell, next, "the data changed, and its new counts predict");
   }
 
-  private static boolean moved(Choices before, Choices after) {
+  private static boolean moved(Choices before, Choices after, double factor) {
     Iterator<Choices.Move> now = after.blocks().stream().flatMap(List::stream).iterator();
     return before.blocks().stream()
         .flatMap(List::stream)
-        .anyMatch(move -> differ(move.catalogFanOut(), now.next().catalogFanOut()));
+        .anyMatch(move -> differ(move.catalogFanOut(), now.next().catalogFanOut(), factor));
   }
 
-  private static boolean differ(double one, double other) {
-    return one > other * MOVED_FACTOR || other > one * MOVED_FACTOR;
+  private static boolean differ(double one, double other, double factor) {
+    return one > other * factor || other > one * factor;
   }
 }

@@ -1,8 +1,11 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.core.Term;
 import dev.hindsight.learning.history.ClassHistory;
+import dev.hindsight.learning.history.Decision;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Study {
   static final int PANEL_SIZE = 12;
   private static final int PANEL_WINDOW_RUNS = 96;
-  private static final int MAX_PANEL_BYTES = 16 << 10;
+  private static final int MAX_BYTES_PER_PARAMETER = 256;
+  private static final int MAX_OWN_CHANGES = 16;
   private static final int MAX_VERDICTS = 48;
 
   /** A query that was answered lately, and the work that a plan needed for it. */
@@ -34,6 +38,10 @@ final class Study {
   /** A plan that rescued a run. It is tried first. */
   @Nullable Choices suggestion;
 
+  /** Changes of plan that only this gateway made, which have no number. */
+  final ArrayDeque<Decision> ownChanges = new ArrayDeque<>(0);
+
+  String notedPlan = "";
   int era;
   long queries;
   long queriesOfThisPlan;
@@ -56,8 +64,9 @@ final class Study {
 
   /** Keeps a fair sample of recent queries; this one stands for {@code runs} of them. */
   void offer(Recent recent, long runs, long recentRuns) {
-    if (Arrays.stream(recent.query().parameters()).mapToInt(term -> term.bytes().length + 32).sum()
-        > MAX_PANEL_BYTES) {
+    Term[] parameters = recent.query().parameters();
+    if (Arrays.stream(parameters).mapToLong(term -> term.bytes().length).sum()
+        > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)) {
       return;
     }
     ThreadLocalRandom random = ThreadLocalRandom.current();
@@ -80,6 +89,13 @@ final class Study {
     for (Recent fresh : measured) {
       panel.replaceAll(
           old -> old.query() == fresh.query() && fresh.plan().equals(plan) ? fresh : old);
+    }
+  }
+
+  void note(Decision change) {
+    ownChanges.add(change);
+    if (ownChanges.size() > MAX_OWN_CHANGES) {
+      ownChanges.remove();
     }
   }
 

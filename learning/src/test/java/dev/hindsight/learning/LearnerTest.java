@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -15,14 +16,21 @@ import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -188,6 +196,44 @@ class LearnerTest {
     Answer first = run(learner, text(misjudged, 3), false);
     assertEquals(run(learner, text(misjudged, 3), true).rows(), first.rows());
     assertNotEquals(before, first.plan());
+  }
+
+  @Test
+  void aMisleadingDecisionIsDroppedWithNoPlanner() {
+    String sound = misjudged.equals("left") ? "right" : "left";
+    Query query = query(text(sound, 0), false);
+    Outline outline = Outline.of(query.shape());
+    long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
+    Choices upsideDown =
+        Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
+    PreparedPlan bad = new PreparedPlan(outline, upsideDown);
+    Encoder news = new Encoder();
+    new Decisions().next(query.shape().id(), shapeClass << 1, bad, 1e6, "a lie").write(news);
+    Fiber.await(networks.start("g1").call("g0", Service.GUARD, news.toBytes(), 60_000));
+    Set<List<Term>> right = run(learner, text(sound, 0), true).rows();
+    assertEquals(bad.id(), learner.explain(query, false).get("plan"));
+
+    until(
+        () -> {
+          Answer answer = run(learner, text(sound, 0), false);
+          assertEquals(right, answer.rows());
+          return !answer.plan().equals(bad.id());
+        });
+  }
+
+  @Test
+  void aStoredPlanThatDoesNotFitItsShapeIsNotRun() {
+    Query query = query(text(misjudged, 0), false);
+    long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());
+    Outline other = Outline.of(query("SELECT * { ?s ?p ?o }", false).shape());
+    PreparedPlan unfit =
+        new PreparedPlan(other, Planner.choose(other, query.catalog(), 0, Estimates.CATALOG));
+    Encoder news = new Encoder();
+    new Decisions().next(query.shape().id(), shapeClass << 1, unfit, 1, "a lie").write(news);
+
+    Fiber.await(networks.start("g1").call("g0", Service.GUARD, news.toBytes(), 60_000));
+
+    assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
   }
 
   @Test

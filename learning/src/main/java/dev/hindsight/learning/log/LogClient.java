@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogClient {
   private static final long TIMEOUT_MILLIS = 3_000;
-  private static final long FETCH_NANOS = 2_000_000_000;
+  private static final long RETRY_NANOS = 2_000_000_000;
+  private static final long FETCH_NANOS = 1_000_000_000;
+
+  /** A large model is fetched less often, so that fetching it costs little whatever its size. */
+  private static final long FETCH_NANOS_PER_SIGNATURE = 1_000_000;
 
   /** Runs by what has become of their samples. */
   public record Counts(long logged, long shed, long waiting) {}
@@ -53,7 +57,10 @@ public final class LogClient {
   /** Sends what waits, and asks for news when it is time to. */
   public void exchange(long nowNanos) {
     for (Link link : links) {
-      link.send();
+      if (!link.failing || nowNanos - link.sentAtNanos >= RETRY_NANOS) {
+        link.sentAtNanos = nowNanos;
+        link.send();
+      }
       link.fetch(nowNanos);
     }
   }
@@ -83,6 +90,8 @@ public final class LogClient {
     final Outbox outbox = new Outbox();
     SharedFanOuts heard = SharedFanOuts.NONE;
     @Nullable Batch sending;
+    boolean failing;
+    long sentAtNanos;
     boolean fetching;
     int source;
     long cursor;
@@ -114,6 +123,7 @@ public final class LogClient {
     void acknowledged(Batch batch) {
       if (sending == batch) {
         outbox.acknowledge(batch);
+        failing = false;
         sending = null;
         if (outbox.hasBacklog()) {
           send();
@@ -123,14 +133,14 @@ public final class LogClient {
 
     void finished(Batch batch) {
       if (sending == batch) {
+        failing = true;
         sending = null;
       }
     }
 
     void fetch(long nowNanos) {
-      if (fetching
-          || holders.isEmpty()
-          || (cursor != 0 && nowNanos - fetchedAtNanos < FETCH_NANOS)) {
+      long interval = FETCH_NANOS + FETCH_NANOS_PER_SIGNATURE * heard.bySignature().size();
+      if (fetching || holders.isEmpty() || (cursor != 0 && nowNanos - fetchedAtNanos < interval)) {
         return;
       }
       fetching = true;
