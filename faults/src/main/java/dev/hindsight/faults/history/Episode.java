@@ -20,8 +20,9 @@ public record Episode(
     Set<Integer> gateways,
     List<String> problems) {
 
+  /** An episode that was never recovered from has no end. */
   public boolean overlaps(Exchange exchange) {
-    return exchange.end() >= start && exchange.start() <= recovered;
+    return exchange.end() >= start && (exchange.start() <= recovered || !problems.isEmpty());
   }
 
   public String describe() {
