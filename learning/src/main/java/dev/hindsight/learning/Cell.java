@@ -50,6 +50,8 @@ final class Cell {
 
   private final Set<Integer> heavyConstants = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean hasHeavyConstants;
+
   Cell(KnownShape shape, long key) {
     this.shape = shape;
     this.key = key;
@@ -76,8 +78,7 @@ final class Cell {
   }
 
   boolean knowsAsHeavy(Query query) {
-    return !heavyConstants.isEmpty()
-        && heavyConstants.contains(Arrays.hashCode(query.parameters()));
+    return hasHeavyConstants && heavyConstants.contains(Arrays.hashCode(query.parameters()));
   }
 
   void markHeavy(Query query) {
@@ -85,6 +86,7 @@ final class Cell {
       heavyConstants.remove(heavyConstants.iterator().next());
     }
     heavyConstants.add(Arrays.hashCode(query.parameters()));
+    hasHeavyConstants = true;
   }
 
   void forgetHeavy() {

@@ -49,7 +49,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private static final long MAX_WEIGHT = 60_000;
 
   private static final long TICK_MILLIS = 250;
-  private static final int TICKS_PER_FOLD = 4;
+  private static final int TICKS_PER_FOLD = 8;
+  private static final int TICKS_PER_EXCHANGE = 2;
   private static final double UNKNOWN_SHAPE_MICROS = 1_000;
 
   private final ScheduledExecutorService thread =
@@ -78,7 +79,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private final Intake intake;
   private final Controls controls;
   private volatile Map<String, Number> metrics = Map.of();
-  private long ticks;
+  private long ticks = -1;
 
   private Learner(
       QueryEngine engine,
@@ -288,7 +289,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       drain(++ticks % TICKS_PER_FOLD == 0);
       guard.advance();
       guard.tellOthers();
-      if (!log.isSettled()) {
+      if (ticks % TICKS_PER_EXCHANGE == 0 && !log.isSettled()) {
         log.exchange(System.nanoTime());
       }
       metrics = measure();

@@ -18,7 +18,7 @@ public record SharedFanOuts(Map<Long, Moments> bySignature) {
   public static final SharedFanOuts NONE = new SharedFanOuts(Map.of());
 
   private static final double RUNS_FOR_A_FULL_VOTE = 4;
-  private static final int MAX_SIGNATURES = 50_000;
+  private static final int MAX_SIGNATURES = 20_000;
 
   public static SharedFanOuts of(Stream<ClassHistory> classes) {
     Map<Long, Moments> pooled = new HashMap<>();
@@ -30,6 +30,9 @@ public record SharedFanOuts(Map<Long, Moments> bySignature) {
               pooled.merge(
                   step.signature(), Moments.of(Math.log(step.ratio()), vote), Moments::plus);
             });
+    if (pooled.size() <= MAX_SIGNATURES) {
+      return new SharedFanOuts(pooled);
+    }
     return new SharedFanOuts(
         pooled.entrySet().stream()
             .sorted(Comparator.comparingDouble(entry -> -entry.getValue().weight()))
@@ -41,6 +44,11 @@ public record SharedFanOuts(Map<Long, Moments> bySignature) {
     Map<Long, Moments> pooled = new HashMap<>(bySignature);
     other.bySignature.forEach((signature, votes) -> pooled.merge(signature, votes, Moments::plus));
     return new SharedFanOuts(pooled);
+  }
+
+  /** How long it serves. A large one is renewed less often, so renewal is cheap at any size. */
+  public long freshNanos() {
+    return 1_000_000_000L + 2_000_000L * bySignature.size();
   }
 
   public Moments votes(long signature) {

@@ -22,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class LogClient {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long RETRY_NANOS = 2_000_000_000;
-  private static final long FETCH_NANOS = 1_000_000_000;
-
-  /** A large model is fetched less often, so that fetching it costs little whatever its size. */
-  private static final long FETCH_NANOS_PER_SIGNATURE = 1_000_000;
 
   /** Runs by what has become of their samples. */
   public record Counts(long logged, long shed, long waiting) {}
@@ -139,8 +135,10 @@ public final class LogClient {
     }
 
     void fetch(long nowNanos) {
-      long interval = FETCH_NANOS + FETCH_NANOS_PER_SIGNATURE * heard.bySignature().size();
-      if (fetching || holders.isEmpty() || (cursor != 0 && nowNanos - fetchedAtNanos < interval)) {
+
+      if (fetching
+          || holders.isEmpty()
+          || (cursor != 0 && nowNanos - fetchedAtNanos < heard.freshNanos())) {
         return;
       }
       fetching = true;

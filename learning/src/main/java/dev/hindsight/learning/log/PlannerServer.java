@@ -36,7 +36,6 @@ public final class PlannerServer implements AutoCloseable {
   private static final long COMPACTION_SLACK_BYTES = 16 << 20;
   private static final long REPAIR_MILLIS = 30_000;
   private static final long REPAIR_RETRY_MILLIS = 2_000;
-  private static final long POOLING_NANOS = 1_000_000_000;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -149,8 +148,11 @@ public final class PlannerServer implements AutoCloseable {
   }
 
   private byte[] fetch(int partition, long cursor) {
-    if (System.nanoTime() - pooledAtNanos > POOLING_NANOS) {
+    if (pooled.values().stream()
+        .anyMatch(old -> System.nanoTime() - pooledAtNanos > old.freshNanos())) {
       pooled.clear();
+    }
+    if (pooled.isEmpty()) {
       pooledAtNanos = System.nanoTime();
     }
     SharedFanOuts fanOuts = pooled.computeIfAbsent(partition, predictor::fanOuts);

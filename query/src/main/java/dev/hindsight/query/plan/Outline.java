@@ -21,6 +21,9 @@ public final class Outline {
   private final int slots;
   private final List<ShapeClass.Place> classPlaces;
 
+  /** Kept for a statistics epoch, because every query needs its class. */
+  volatile ShapeClass.@Nullable Scales scales;
+
   Outline(Shape shape, Block root, List<Item> items, int blocks, int slots) {
     this.shape = shape;
     this.root = root;

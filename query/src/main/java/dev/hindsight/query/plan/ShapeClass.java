@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,19 +20,32 @@ public final class ShapeClass {
 
   record Place(int item, Term predicate, boolean subject, int parameter) {}
 
+  /** For each place of an outline, its parameter and the degrees to weigh that by. */
+  record Scales(long epoch, int[] parameters, Degrees[] degrees) {
+    static Scales of(List<Place> places, Catalog catalog) {
+      Tallies tallies = Tallies.of(catalog);
+      Degrees[] degrees = new Degrees[places.size()];
+      for (int place = 0; place < degrees.length; place++) {
+        Counts counts = tallies.total(places.get(place).predicate);
+        degrees[place] = places.get(place).subject ? counts.subjects() : counts.objects();
+      }
+      return new Scales(
+          catalog.statisticsEpoch(), places.stream().mapToInt(Place::parameter).toArray(), degrees);
+    }
+  }
+
   private ShapeClass() {}
 
   public static long of(Outline outline, Term[] parameters, Catalog catalog) {
-    Tallies tallies = Tallies.of(catalog);
+    Scales scales = outline.scales;
+    if (scales == null || scales.epoch < catalog.statisticsEpoch()) {
+      scales = Scales.of(outline.classPlaces(), catalog);
+      outline.scales = scales;
+    }
     long shapeClass = 0;
-    int shift = 0;
-    for (Place place : outline.classPlaces()) {
-      Counts counts = tallies.total(place.predicate);
-      long degree =
-          (place.subject ? counts.subjects() : counts.objects())
-              .heavyDegree(parameters[place.parameter].hash());
-      shapeClass |= (long) weight(degree) << shift;
-      shift += BITS;
+    for (int place = 0; place < scales.degrees.length; place++) {
+      long degree = scales.degrees[place].heavyDegree(parameters[scales.parameters[place]].hash());
+      shapeClass |= (long) weight(degree) << (BITS * place);
     }
     return shapeClass;
   }
