@@ -130,6 +130,11 @@ public final class Decoder {
     return Collections.unmodifiableList(items);
   }
 
+  /** A second reader at the same place. */
+  public Decoder copy() {
+    return new Decoder(array, position, end - position);
+  }
+
   public boolean hasMore() {
     return position < end;
   }

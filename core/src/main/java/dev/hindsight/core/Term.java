@@ -20,6 +20,9 @@ public final class Term implements Comparable<Term> {
 
   private final byte[] bytes;
 
+  /** Zero until it is first needed. */
+  private volatile long hash;
+
   private Term(byte[] bytes) {
     this.bytes = bytes;
   }
@@ -71,7 +74,12 @@ public final class Term implements Comparable<Term> {
   }
 
   public long hash() {
-    return hash(bytes, 0, bytes.length);
+    long known = hash;
+    if (known == 0) {
+      known = hash(bytes, 0, bytes.length);
+      hash = known;
+    }
+    return known;
   }
 
   /**

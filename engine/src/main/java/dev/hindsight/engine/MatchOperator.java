@@ -44,6 +44,9 @@ final class MatchOperator implements Operator {
     int[] origins = new int[capacity];
     int count = 0;
     for (int row = 0; row < input.size(); row++) {
+      if (row % ShardRun.WARMED == 0) {
+        warm(run, input, ids[1], row);
+      }
       for (int place = 0; place < PLACES; place++) {
         if (slots[place] != NO_SLOT) {
           ids[place] = input.value(slots[place], row);
@@ -82,6 +85,16 @@ final class MatchOperator implements Operator {
       return count == 0
           || sink.accept(unit.with(slot, new int[] {run.intern(Term.integer(count))}));
     };
+  }
+
+  private void warm(ShardRun run, Batch input, int predicate, int from) {
+    int to = Math.min(input.size(), from + ShardRun.WARMED);
+    boolean bySubject = slots[0] == NO_SLOT || input.column(slots[0]) != null;
+    int slot = slots[bySubject ? 0 : 2];
+    int[] keys = slot == NO_SLOT ? null : input.column(slot);
+    if (keys != null && slots[1] == NO_SLOT && to - from >= ShardRun.MIN_WARMED) {
+      run.view().warmSeeks(predicate, bySubject, keys, from, to);
+    }
   }
 
   private int[] constants(Run run) {

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A run inside one shard, where {@link Plan.Match} can read. Its ids are the shard's own. */
 public abstract class ShardRun extends Run implements Terms {
+  /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
+  public static final int WARMED = 128;
+
+  public static final int MIN_WARMED = 3;
+
   private static final int PROBE_EFFORT = 8;
   private static final int BATCH_ROWS = 4096;
   private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -97,7 +102,7 @@ public abstract class ShardRun extends Run implements Terms {
     return true;
   }
 
-  final ShardView view() {
+  protected final ShardView view() {
     return view;
   }
 

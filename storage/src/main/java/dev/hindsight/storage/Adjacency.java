@@ -103,6 +103,34 @@ final class Adjacency {
     return keys.get(index) == key ? index : -1;
   }
 
+  /** Reads what seeking the keys will, overwriting them, and returns a sum of it. */
+  long warm(int predicate, int[] wanted) {
+    int found = findPart(predicate);
+    if (found < 0) {
+      return 0;
+    }
+    Part part = parts[found];
+    long sum = 0;
+    for (int key : wanted) {
+      int bit = (Math.clamp(key, part.lowest, part.highest) - part.lowest) >>> part.shift;
+      sum += file.get(StoredFile.LONG, part.directory + (long) Long.BYTES * (bit >>> WORD_BITS));
+    }
+    int count = 0;
+    for (int key : wanted) {
+      int index = findKey(part, key);
+      if (index >= 0) {
+        wanted[count++] = index;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      wanted[i] = start(part, wanted[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += values.get(wanted[i]);
+    }
+    return sum;
+  }
+
   /** The first row of a predicate's key, by its index, or the end of its rows. */
   int start(Part part, int index) {
     return part.hasOneRowPerKey() ? part.firstRow + index - part.firstKey : starts.get(index);

@@ -70,6 +70,40 @@ final class Dictionary {
     return 0;
   }
 
+  /** Reads what finding the terms will, and returns a sum of it. */
+  long warmFinds(long[] hashes, int count) {
+    int[] ordinals = new int[count];
+    for (int i = 0; i < count; i++) {
+      ordinals[i] = (int) slots.getLong(firstSlot(hashes[i], slotCount));
+    }
+    for (int i = 0; i < count; i++) {
+      int slot = firstSlot(hashes[i], slotCount);
+      long entry = slots.getLong(slot);
+      while (entry != 0 && (entry & MARK_MASK) != mark(hashes[i]) && ++slot < slotCount) {
+        entry = slots.getLong(slot);
+      }
+      ordinals[i] = (int) (entry >>> MARK_BITS);
+    }
+    return warmReads(ordinals);
+  }
+
+  /** Reads the first cache lines of each ordinal's block, and returns a sum of it. */
+  long warmReads(int[] ordinals) {
+    long[] places = new long[ordinals.length];
+    for (int i = 0; i < ordinals.length; i++) {
+      places[i] = size == 0 ? 0 : blocks.getLong((Math.clamp(ordinals[i], 1, size) - 1) / BLOCK);
+    }
+    long sum = 0;
+    long last = file.byteSize() - 1;
+    for (long place : places) {
+      sum +=
+          file.get(ValueLayout.JAVA_BYTE, place)
+              + file.get(ValueLayout.JAVA_BYTE, Math.min(last, place + 64))
+              + file.get(ValueLayout.JAVA_BYTE, Math.min(last, place + 128));
+    }
+    return sum;
+  }
+
   void read(int ordinal, Slice into) {
     int index = (ordinal - 1) & (BLOCK - 1);
     long block = blocks.getLong((ordinal - 1) / BLOCK);

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -68,6 +69,10 @@ final class Generation {
     private final Slice scratch = new Slice();
     private boolean closed;
 
+    /** Keeps the compiler from dropping the reads that only warm the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     View(Stack stack) {
       this.stack = stack;
     }
@@ -80,6 +85,30 @@ final class Generation {
     @Override
     public void read(int id, Slice into) {
       stack.read(id, into);
+    }
+
+    @Override
+    public void warmFinds(long[] hashes, int count) {
+      if (stack.largest() != null) {
+        touched += stack.largest().dictionary.warmFinds(hashes, count);
+      }
+    }
+
+    @Override
+    public void warmReads(int[] ids, int from, int to) {
+      if (stack.largest() != null) {
+        touched += stack.largest().dictionary.warmReads(Arrays.copyOfRange(ids, from, to));
+      }
+    }
+
+    @Override
+    public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {
+      Segment largest = stack.largest();
+      if (largest != null) {
+        touched +=
+            (subjects ? largest.forward : largest.backward)
+                .warm(predicate, Arrays.copyOfRange(keys, from, to));
+      }
     }
 
     @Override

@@ -18,6 +18,18 @@ public interface ShardView extends AutoCloseable {
 
   void read(int id, Slice into);
 
+  /**
+   * Brings into the processor's cache what {@link #find} will need for terms with these hashes. One
+   * look-up is a chain of cache misses; taken a link at a time over many terms, the misses overlap.
+   */
+  void warmFinds(long[] hashes, int count);
+
+  /** Likewise for {@link #read}. Ids that are not positive are passed over. */
+  void warmReads(int[] ids, int from, int to);
+
+  /** Likewise for seeking a predicate with each of some subjects, or objects. */
+  void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to);
+
   /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
   Cursor cursor();
 

@@ -5,6 +5,7 @@ import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Layers, oldest first, under one numbering of terms. Immutable. */
 final class Stack {
@@ -82,6 +83,13 @@ final class Stack {
 
   List<Layer> list() {
     return List.of(layers);
+  }
+
+  /**
+   * The lowest layer, if it is a segment. Merges keep most rows there, and its ordinals are ids.
+   */
+  @Nullable Segment largest() {
+    return layers.length > 0 && layers[0] instanceof Segment segment ? segment : null;
   }
 
   int idCount() {

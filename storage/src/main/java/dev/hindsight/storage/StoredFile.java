@@ -27,6 +27,12 @@ final class StoredFile {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /**
+   * Linux caches a file in huge pages if it was written in them, which spares reads most TLB
+   * misses.
+   */
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+
   private StoredFile() {}
 
   /** Reads a whole file, and returns its checksum if the file is sound. */
@@ -95,22 +101,24 @@ final class StoredFile {
 
     /** Where to append. Ask again for each small piece. */
     Encoder buffer() throws IOException {
-      if (buffer.size() >= BUFFER_BYTES / 2) {
-        drain();
+      if (buffer.size() >= HUGE_PAGE_BYTES) {
+        drain(buffer.size() - buffer.size() % HUGE_PAGE_BYTES);
       }
       return buffer;
     }
 
     void finish() throws IOException {
-      drain();
+      drain(buffer.size());
       file.write(buffer.fixed(checksum.getValue()).array(), 0, FOOTER_BYTES);
     }
 
-    private void drain() throws IOException {
-      checksum.update(buffer.array(), 0, buffer.size());
-      file.write(buffer.array(), 0, buffer.size());
-      drained += buffer.size();
+    private void drain(int bytes) throws IOException {
+      checksum.update(buffer.array(), 0, bytes);
+      file.write(buffer.array(), 0, bytes);
+      drained += bytes;
+      int rest = buffer.size() - bytes;
       buffer.clear();
+      buffer.raw(buffer.array(), bytes, rest);
     }
 
     @Override

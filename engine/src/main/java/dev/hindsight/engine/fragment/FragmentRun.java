@@ -115,7 +115,11 @@ final class FragmentRun extends ShardRun {
     for (int slot : keys) {
       columns[slot] = new int[count];
     }
+    Decoder ahead = in.copy();
     for (int row = 0; row < count; row++) {
+      if (row % WARMED == 0) {
+        warmFinds(ahead, Math.min(WARMED, count - row) * keys.length);
+      }
       for (int slot : keys) {
         in.slice(slice);
         columns[slot][row] =
@@ -128,6 +132,16 @@ final class FragmentRun extends ShardRun {
     return new Batch(columns, count);
   }
 
+  private void warmFinds(Decoder terms, int count) {
+    if (count >= MIN_WARMED) {
+      long[] hashes = new long[count];
+      for (int i = 0; i < count; i++) {
+        hashes[i] = terms.slice(slice).hash();
+      }
+      view().warmFinds(hashes, count);
+    }
+  }
+
   private boolean write(Batch batch) {
     int[] outputs = fragment.outputs();
     int[][] columns = new int[outputs.length + 1][];
@@ -137,6 +151,11 @@ final class FragmentRun extends ShardRun {
         fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
     int[][] cell = new int[1][];
     for (int row = 0; row < batch.size(); row++) {
+      if (row % WARMED == 0 && batch.size() - row >= MIN_WARMED) {
+        for (int i = 1; i < columns.length; i++) {
+          view().warmReads(columns[i], row, Math.min(batch.size(), row + WARMED));
+        }
+      }
       if (fragment.distinct() && isRepeat(columns, row)) {
         continue;
       }
