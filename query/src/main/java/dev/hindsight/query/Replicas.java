@@ -210,7 +210,10 @@ final class Replicas {
 
   Replicas(String self) {
     AtomicInteger next = new AtomicInteger(self.hashCode() & 0xFFFF);
-    views = ThreadLocal.withInitial(() -> new View(next.getAndIncrement()));
+    views =
+        ThreadLocal.withInitial(
+            () ->
+                new View(Boolean.getBoolean("hindsight.trial.pack") ? 0 : next.getAndIncrement()));
   }
 
   View view() {
