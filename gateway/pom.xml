@@ -48,4 +48,35 @@
       <version>0.8.15</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The console's editor. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <phase>generate-resources</phase>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.webjars.npm</groupId>
+                  <artifactId>zazuko__yasgui</artifactId>
+                  <version>4.5.0</version>
+                  <includes>**/yasgui.min.js,**/yasgui.min.css,**/*.LICENSE.txt</includes>
+                  <outputDirectory>${project.build.outputDirectory}/console/yasgui</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

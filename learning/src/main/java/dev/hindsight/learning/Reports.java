@@ -185,10 +185,18 @@ final class Reports {
 
   private static Map<String, Object> period(Traffic.Period period) {
     return object(
-        "time", Instant.ofEpochMilli(period.startMillis()).toString(),
-        "queries", period.queries(),
-        "learned", period.learned(),
-        "latencyMillis", millis(period.logLatency()));
+        "time",
+        Instant.ofEpochMilli(period.startMillis()).toString(),
+        "queries",
+        period.queries(),
+        "learned",
+        period.learned(),
+        "latencyMillis",
+        millis(period.logLatency()),
+        "baselineMillis",
+        millis(period.baselineLogLatency()),
+        "learnedMillis",
+        millis(period.learnedLogLatency()));
   }
 
   static List<Map<String, Object>> steps(
@@ -199,12 +207,22 @@ final class Reports {
         int item = move.step().item();
         Map<String, Object> step =
             object(
-                "block", block,
-                "step", outline.describe(item),
-                "method", name(move.method()),
-                "estimatedRows", rounded(move.rows() * move.fanOut()),
-                "catalogFanOut", rounded(move.catalogFanOut()),
-                "estimatedFanOut", rounded(move.fanOut()));
+                "block",
+                block,
+                "item",
+                item,
+                "inner",
+                outline.blocksOf(item),
+                "step",
+                outline.describe(item),
+                "method",
+                name(move.method()),
+                "estimatedRows",
+                rounded(move.rows() * move.fanOut()),
+                "catalogFanOut",
+                rounded(move.catalogFanOut()),
+                "estimatedFanOut",
+                rounded(move.fanOut()));
         if (actual != null) {
           step.put("actualRowsIn", actual.rowsIn()[item]);
           step.put("actualRows", actual.rowsOut()[item]);

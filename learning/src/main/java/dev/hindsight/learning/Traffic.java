@@ -10,7 +10,16 @@ final class Traffic {
   private static final long PERIOD_MILLIS = 5_000;
   private static final int MAX_PERIODS = 120;
 
-  record Period(long startMillis, long queries, long learned, Moments logLatency) {}
+  record Period(
+      long startMillis,
+      long queries,
+      long learned,
+      Moments baselineLogLatency,
+      Moments learnedLogLatency) {
+    Moments logLatency() {
+      return baselineLogLatency.plus(learnedLogLatency);
+    }
+  }
 
   private final ArrayDeque<Period> periods = new ArrayDeque<>(1);
   private long queries;
@@ -24,13 +33,14 @@ final class Traffic {
     Period before =
         last != null && last.startMillis() == start
             ? periods.removeLast()
-            : new Period(start, 0, 0, Moments.NONE);
+            : new Period(start, 0, 0, Moments.NONE, Moments.NONE);
     periods.add(
         new Period(
             start,
             before.queries() + runs.count(),
             before.learned() + (learned ? runs.count() : 0),
-            before.logLatency().plus(runs.logLatency())));
+            before.baselineLogLatency().plus(learned ? Moments.NONE : runs.logLatency()),
+            before.learnedLogLatency().plus(learned ? runs.logLatency() : Moments.NONE)));
     if (periods.size() > MAX_PERIODS) {
       periods.remove();
     }

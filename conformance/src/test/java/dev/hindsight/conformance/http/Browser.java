@@ -1,0 +1,154 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.remote.RemoteWebDriver;
+
+/** Headless Chromium, which can resolve no name. Without one on the PATH, a test is skipped. */
+final class Browser implements AutoCloseable {
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final ChromeDriverService service;
+  private final RemoteWebDriver driver;
+  private final Path downloads;
+
+  Browser(Path folder) throws IOException {
+    File chromium = onPath("chromium", "chromium-browser", "google-chrome");
+    File chromedriver = onPath("chromedriver");
+    assumeTrue(chromium != null && chromedriver != null, "needs chromium and chromedriver");
+    downloads = Files.createDirectory(folder.resolve("downloads"));
+    ChromeOptions options = new ChromeOptions().setBinary(chromium);
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--disable-dev-shm-usage",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--window-size=1200,900",
+        "--user-data-dir=" + folder.resolve("profile"));
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
+    options.setCapability("goog:loggingPrefs", Map.of("browser", "ALL"));
+    service = new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build();
+    service.start();
+    driver = new RemoteWebDriver(service.getUrl(), options, false);
+  }
+
+  private static File onPath(String... names) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .flatMap(folder -> Stream.of(names).map(name -> new File(folder, name)))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElse(null);
+  }
+
+  void open(String url) {
+    driver.get("about:blank");
+    driver.get(url);
+  }
+
+  Object script(String code, Object... arguments) {
+    return driver.executeScript(code, arguments);
+  }
+
+  /** The text of each visible element that matches. */
+  List<String> texts(String selector) {
+    String code =
+        "return [...document.querySelectorAll(arguments[0])]"
+            + ".filter(each => each.checkVisibility()).map(each => each.textContent)";
+    return ((List<?>) script(code, selector)).stream().map(String::valueOf).toList();
+  }
+
+  void awaitText(String selector, String words) {
+    await(
+        words + " in " + selector,
+        () -> texts(selector).stream().anyMatch(text -> text.contains(words)));
+  }
+
+  /** Clicks the button or link with this label, once it is there. */
+  void click(String label) {
+    By path = By.xpath("//*[self::button or self::a][. = '" + label + "']");
+    await(
+        label,
+        () -> {
+          try {
+            var found =
+                driver.findElements(path).stream().filter(each -> each.isDisplayed()).findFirst();
+            found.ifPresent(each -> each.click());
+            return found.isPresent();
+          } catch (StaleElementReferenceException redrawn) {
+            return false;
+          }
+        });
+  }
+
+  void type(String selector, CharSequence... keys) {
+    driver.findElement(By.cssSelector(selector)).sendKeys(keys);
+  }
+
+  void confirm() {
+    driver.switchTo().alert().accept();
+  }
+
+  String downloaded(String name) throws IOException {
+    Path file = downloads.resolve(name);
+    await(name, () -> file.toFile().length() > 0);
+    return Files.readString(file);
+  }
+
+  /** Uncaught errors and breaches of the content policy since the last call. */
+  List<String> complaints() {
+    return driver.manage().logs().get("browser").getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.matches(".* responded with a status of (40[0139]|499|503).*"))
+        .toList();
+  }
+
+  void screenshot(String name) throws IOException {
+    Path folder = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    long start = System.nanoTime();
+    SmallCluster.await(
+        () -> {
+          assertTrue(
+              System.nanoTime() - start < PATIENCE_NANOS,
+              () -> "no " + what + ". The page says " + texts("main") + complaints());
+          return condition.getAsBoolean();
+        });
+  }
+
+  @Override
+  public void close() {
+    try (service) {
+      driver.quit();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+// A shape's latency over time, on a logarithmic scale, with its changes of plan.
+
+import { clock, html, millis, note, queries, svg } from "./dom.js";
+
+const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [820, 220, 58, 30, 28, 22];
+const LEAST_SPAN_MILLIS = 30_000;
+
+/** Round values that enclose these. */
+function ticks(values) {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  const leads = high / low > 100 ? [1] : [1, 2, 5];
+  const all = Array.from({ length: 14 }, (_, at) => leads.map((lead) => lead * 10 ** (at - 5))).flat();
+  return all.slice(all.findLastIndex((tick) => tick < low), all.findIndex((tick) => tick > high) + 1);
+}
+
+export function chart(periods, changes) {
+  const points = (kind) =>
+    periods
+      .filter((period) => period[`${kind}Millis`] > 0)
+      .map((period) => ({
+        time: Date.parse(period.time),
+        value: period[`${kind}Millis`],
+        runs: kind === "learned" ? period.learned : period.queries - period.learned,
+      }));
+  const [baseline, learned] = [points("baseline"), points("learned")];
+  const all = [...baseline, ...learned];
+  if (all.length === 0) return note("No query of this shape has finished on this gateway yet.");
+
+  const start = Date.parse(periods[0].time);
+  const times = [...periods, ...changes].map(({ time }) => Date.parse(time));
+  const end = Math.max(start + LEAST_SPAN_MILLIS, ...times);
+  const levels = ticks(all.map(({ value }) => value));
+  const x = (time) => LEFT + ((time - start) / (end - start)) * (WIDTH - LEFT - RIGHT);
+  const y = (value) =>
+    HEIGHT - BOTTOM - (Math.log(value / levels[0]) / Math.log(levels.at(-1) / levels[0])) * (HEIGHT - TOP - BOTTOM);
+
+  const series = (kind, own) =>
+    svg(
+      "g",
+      { class: `series ${kind}` },
+      svg("polyline", { points: own.map(({ time, value }) => `${x(time)},${y(value)}`).join(" ") }),
+      own.map(({ time, value, runs }) =>
+        svg(
+          "circle",
+          { cx: x(time), cy: y(value), r: 2.5 },
+          svg("title", {}, `${clock(time)}: ${millis(value)}, ${queries(runs)}`),
+        ),
+      ),
+    );
+  const marker = (change, index) => {
+    const at = x(Date.parse(change.time));
+    return (
+      at >= LEFT &&
+      svg(
+        "g",
+        { class: "change" },
+        svg("title", {}, `${clock(change.time)}: ${change.reason}`),
+        svg("line", { x1: at, x2: at, y1: TOP - 8, y2: HEIGHT - BOTTOM }),
+        svg("circle", { cx: at, cy: 11, r: 9 }),
+        svg("text", { x: at, y: 15 }, index + 1),
+      )
+    );
+  };
+  const last = baseline.at(-1);
+  const isCarried = last && learned.at(-1)?.time > last.time;
+  return html(
+    "div",
+    { class: "chart" },
+    svg(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Latency over time" },
+      levels.map((level) => [
+        svg("line", { class: "grid", x1: LEFT, x2: WIDTH - RIGHT, y1: y(level), y2: y(level) }),
+        svg("text", { class: "level", x: LEFT - 8, y: y(level) + 4 }, millis(level)),
+      ]),
+      [0, 1, 2, 3, 4]
+        .map((quarter) => start + (quarter * (end - start)) / 4)
+        .map((time) => svg("text", { x: x(time), y: HEIGHT - 4 }, clock(time))),
+      changes.map(marker),
+      isCarried && svg("line", { class: "carried", x1: x(last.time), x2: x(end), y1: y(last.value), y2: y(last.value) }),
+      series("baseline", baseline),
+      series("learned", learned),
+    ),
+    html(
+      "div",
+      { class: "legend" },
+      html("i", { class: "baseline" }),
+      isCarried ? "baseline (dashed: as last served)" : "baseline",
+      html("i", { class: "learned" }),
+      "learned",
+    ),
+  );
+}

@@ -1,0 +1,62 @@
+// Builds elements. Every string becomes a text node, so data is never read as markup.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  return element;
+}
+
+/** An attribute whose value is a function listens to the event of that name. */
+export const html = (tag, attributes, ...children) =>
+  fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const card = (...children) => html("div", { class: "card" }, children);
+
+export const note = (...children) => html("p", { class: "note" }, children);
+
+export const chip = (text, kind = "", title = "") => html("span", { class: `chip ${kind}`, title }, text);
+
+export const button = (text, click) => html("button", { click }, text);
+
+export const shortId = (id) => html("code", { title: id }, id.slice(0, 8));
+
+export const shapeLink = (id) => html("a", { href: `#shapes/${id}` }, shortId(id));
+
+export function table(headings, rows) {
+  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  return html(
+    "div",
+    { class: "scroll" },
+    html(
+      "table",
+      {},
+      html("thead", {}, row("th", headings)),
+      html("tbody", {}, rows.map((cells) => row("td", cells))),
+    ),
+  );
+}
+
+export const count = (value) => value.toLocaleString("en");
+
+export const queries = (value) => `${count(value)} ${value === 1 ? "query" : "queries"}`;
+
+export const roughly = (value) =>
+  value.toLocaleString("en", {
+    maximumSignificantDigits: 3,
+    notation: value >= 1e15 ? "scientific" : value >= 1e5 ? "compact" : "standard",
+  });
+
+export const millis = (value) => (value >= 1000 ? `${roughly(value / 1000)} s` : `${roughly(value)} ms`);
+
+export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+
+/** A pattern with only the last segment of each IRI. */
+export const brief = (pattern) => pattern.replace(/<[^<>\s]*[/#:]([^<>\s/#:]+)>/g, ":$1");

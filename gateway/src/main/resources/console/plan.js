@@ -1,0 +1,87 @@
+// Draws a plan: steps in the order that they run, with the blocks inside them indented.
+
+import { brief, card, chip, count, html, millis, note, roughly, shapeLink, shortId } from "./dom.js";
+
+const LISTED_STORES = 4;
+const METHODS = { bind_subject: "by subject", bind_object: "by object", fetch: "fetched, joined here" };
+
+function stores(source) {
+  const { kept } = source;
+  const skipped = Object.values(source.skipped).flat();
+  const proofs = Object.entries(source.skipped).map(([proof, names]) => `${names.join(", ")}: ${proof}`);
+  return [
+    kept.length > LISTED_STORES
+      ? chip(`${kept.length} stores`, "store", kept.join(", "))
+      : kept.map((name) => chip(name, "store")),
+    skipped.length > 0 && chip(`${skipped.length} skipped`, "", proofs.join("\n")),
+  ];
+}
+
+/** A bar on a logarithmic scale. */
+function gauge(kind, rows, most, text) {
+  if (rows == null) return null;
+  const fill = html("i", { class: kind });
+  fill.style.width = `${(75 * Math.log1p(rows)) / Math.log1p(most)}%`;
+  return html("div", { class: "gauge", title: `${kind} rows` }, fill, text(rows));
+}
+
+export function plan(steps, sources = []) {
+  if (steps.length === 0) return note("This plan has no steps.");
+  const most = Math.max(10, ...steps.flatMap((step) => [step.estimatedRows ?? 0, step.actualRows ?? 0]));
+  const drawStep = (step) => {
+    const source = sources.find(({ item }) => item === step.item);
+    return html(
+      "li",
+      {},
+      html(
+        "div",
+        { class: "step" },
+        html(
+          "div",
+          { class: "what" },
+          html("code", { title: step.step }, brief(step.step)),
+          METHODS[step.method] && chip(METHODS[step.method]),
+          source && stores(source),
+        ),
+        html(
+          "div",
+          { class: "rows" },
+          gauge("estimated", step.estimatedRows, most, roughly),
+          gauge("actual", step.actualRows, most, count),
+        ),
+      ),
+      step.inner.map(drawBlock),
+    );
+  };
+  const drawBlock = (block) => html("ol", {}, steps.filter((step) => step.block === block).map(drawStep));
+  const inner = new Set(steps.flatMap((step) => step.inner));
+  const outer = [...new Set(steps.map((step) => step.block))].filter((block) => !inner.has(block));
+  const key = (kind) => steps[0][`${kind}Rows`] != null && [html("i", { class: kind }), `${kind} rows`];
+  return html(
+    "div",
+    { class: "plan" },
+    html("div", { class: "legend" }, key("estimated"), key("actual")),
+    outer.map(drawBlock),
+  );
+}
+
+export function explanation(report) {
+  const { actual, predictedWorkMicros: predicted } = report;
+  return card(
+    html(
+      "div",
+      { class: "bar" },
+      html("strong", {}, "Plan ", shortId(report.plan)),
+      chip(report.source, report.source),
+      html("span", {}, "shape ", shapeLink(report.shape)),
+      predicted && html("span", {}, `predicted work ${millis(predicted.mean / 1000)}`),
+    ),
+    note(`Why this plan: ${report.why}.`),
+    actual &&
+      note(
+        `Ran in ${millis(actual.millis)}. Rows: ${count(actual.rows)}. Work: ${millis(actual.workMicros / 1000)}. `,
+        `Requests: ${count(actual.requests)}. Stores asked: ${actual.stores.join(", ") || "none"}.`,
+      ),
+    plan(report.steps, report.sources.patterns),
+  );
+}

@@ -1,0 +1,73 @@
+// The editor and its buttons.
+
+import { call, form, json } from "./api.js";
+import { byId, card, html, note } from "./dom.js";
+import { explanation } from "./plan.js";
+import { results } from "./results.js";
+
+const FIRST_QUERY = `SELECT ?graph ?subject ?predicate ?object
+WHERE {
+  GRAPH ?graph { ?subject ?predicate ?object }
+}
+LIMIT 20`;
+
+let editor;
+let running;
+
+/** Only YASGUI's editor is used. Every setting that would have it call an address is replaced. */
+function createEditor() {
+  Yasgui.Yasqe.defaults.autocompleters = ["prefixes", "variables"];
+  const created = new Yasgui.Yasqe(byId("editor"), {
+    value: sessionStorage.getItem("query") ?? FIRST_QUERY,
+    persistenceId: null,
+    prefixCcApi: "prefixes.json",
+    requestConfig: { endpoint: "" },
+    createShareableLink: null,
+    consumeShareLink: null,
+    showQueryButton: false,
+    editorHeight: "200px",
+    extraKeys: { "Ctrl-Enter": () => start(run), "Cmd-Enter": () => start(run) },
+  });
+  created.on("change", () => sessionStorage.setItem("query", created.getValue()));
+  return created;
+}
+
+const request = () => ({
+  query: editor.getValue(),
+  planner: byId("baseline").checked ? "baseline" : "learned",
+});
+
+async function run(signal) {
+  if (editor.getQueryMode() !== "update") {
+    return results(request(), editor.getPrefixesFromQuery(), signal);
+  }
+  const response = await call("update", { ...form({ update: editor.getValue() }), signal });
+  return card(`Committed as version ${response.headers.get("Hindsight-Version")}.`);
+}
+
+const explain = (analyze) => async (signal) =>
+  explanation(await json("explain", { ...form({ ...request(), analyze }), signal }));
+
+async function start(work) {
+  running?.abort();
+  const own = (running = new AbortController());
+  const stopped =
+    editor.getQueryMode() === "update" ? "Stopped waiting. The update may have been applied." : "Stopped.";
+  byId("stop").disabled = false;
+  byId("outcome").replaceChildren(note("Running…"));
+  const outcome = await work(own.signal).catch((failure) =>
+    html("p", { class: "failure", role: "alert" }, failure.name === "AbortError" ? stopped : failure.message),
+  );
+  if (running === own) {
+    byId("stop").disabled = true;
+    byId("outcome").replaceChildren(outcome);
+  }
+}
+
+byId("run").addEventListener("click", () => start(run));
+byId("explain").addEventListener("click", () => start(explain(false)));
+byId("analyze").addEventListener("click", () => start(explain(true)));
+byId("stop").addEventListener("click", () => running.abort());
+
+// The editor measures itself, so it is made once its page is on show.
+export const queryPage = () => () => (editor ??= createEditor());
