@@ -16,9 +16,12 @@ import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
+  private static final int NEWBORN_TRIES = 200;
+  private static final long NEWBORN_RETRY_MILLIS = 25;
   private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
@@ -54,6 +57,22 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   @Override
   public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
+    return open(shard, version, lastCommit, NEWBORN_TRIES);
+  }
+
+  /**
+   * All replicas of a new shard start together, so sending the reader to another would not help.
+   */
+  private CompletableFuture<ShardView> open(int shard, long version, long lastCommit, int tries) {
+    CompletableFuture<ShardView> view = openNow(shard, version, lastCommit);
+    if (!view.isCompletedExceptionally() || tries == 0 || !hosting.isNewborn(shard)) {
+      return view;
+    }
+    Executor later = task -> Timers.SYSTEM.after(NEWBORN_RETRY_MILLIS, task);
+    return view.exceptionallyComposeAsync(_ -> open(shard, version, lastCommit, tries - 1), later);
+  }
+
+  private CompletableFuture<ShardView> openNow(int shard, long version, long lastCommit) {
     try {
       HostedShard.Life life = lifeOf(shard);
       return life.replica().hasApplied(lastCommit)
