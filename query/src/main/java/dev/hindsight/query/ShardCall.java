@@ -29,10 +29,13 @@ final class ShardCall {
 
   private static final long TIMEOUT_MILLIS = 4000;
 
-  /** Copies that all refuse are asked again this often, since a start or a repair passes. */
+  /**
+   * Copies that cannot be reached are tried this often; one that is getting ready, until the
+   * timeout.
+   */
   private static final int PASSES = 3;
 
-  private static final long PAUSE_BETWEEN_PASSES_NANOS = 20_000_000;
+  private static final long PAUSE_BETWEEN_PASSES_NANOS = 10_000_000;
 
   /** The copy that was answering has failed. The query may start again. */
   static final class CutShort extends HindsightException {
@@ -53,6 +56,7 @@ final class ShardCall {
   private long sentNanos = startNanos;
   private long tried;
   private int passes = 1;
+  private boolean gettingReady;
 
   /** The copy whose rows are being read, once one has answered. */
   private Replicas.@Nullable Node chosen;
@@ -152,6 +156,7 @@ final class ShardCall {
     run.query().deadline().check();
     run.disturbed();
     lastFailure = failure;
+    gettingReady |= failure.code() == ErrorCode.NOT_READY;
     if (failure.code() == ErrorCode.MEMORY_LIMIT) {
       throw new CutShort(failure.code(), failure.getMessage());
     }
@@ -172,11 +177,13 @@ final class ShardCall {
     if (failure.code() == ErrorCode.OVERLOADED) {
       throw failure;
     }
-    if (passes++ == PASSES || now - startNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+    if ((passes++ >= PASSES && !gettingReady)
+        || now - startNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
       throw new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure));
     }
     tried = 0;
-    Fiber.sleepNanos(PAUSE_BETWEEN_PASSES_NANOS);
+    gettingReady = false;
+    Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
   }
 
   private String unreachable(HindsightException failure) {
