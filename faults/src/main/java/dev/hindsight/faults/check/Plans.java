@@ -1,12 +1,11 @@
 package dev.hindsight.faults.check;
 
+import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View.Shape;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Checks P4 wherever conditions stayed the same for over a minute. Uncached queries with and
@@ -23,29 +22,34 @@ final class Plans {
     if (!history.faultsKnown()) {
       return;
     }
-    List<Long> changes = new ArrayList<>(List.of(0L));
-    history.episodes().forEach(e -> changes.addAll(List.of(e.start(), e.healed(), e.recovered())));
-    changes.add(
-        history.attempts().mapToLong(Exchange::start).max().orElse(0)); // The load ends here.
-    for (int index = 1; index < changes.size(); index++) {
-      long from = changes.get(index - 1) + SETTLING_MICROS;
-      long to = changes.get(index);
-      for (Shape shape : Shape.values()) {
-        long[] chosen = latencies(history, shape, Mode.UNCACHED, from, to);
-        long[] baseline = latencies(history, shape, Mode.BASELINE, from, to);
-        if (Math.min(chosen.length, baseline.length) >= MIN_SAMPLES) {
-          verdict.expect(
-              Promise.PLANS,
-              medianBound(chosen, -1) <= medianBound(baseline, 1),
-              () ->
-                  "%s from %d s to %d s: median %d µs, against the baseline's %d µs"
-                      .formatted(
-                          shape,
-                          from / 1_000_000,
-                          to / 1_000_000,
-                          chosen[chosen.length / 2],
-                          baseline[baseline.length / 2]));
-        }
+    long calmSince = 0;
+    for (Episode episode : history.episodes()) {
+      check(history, verdict, calmSince + SETTLING_MICROS, episode.start());
+      if (episode.faults().size() == 1) {
+        check(history, verdict, episode.start() + SETTLING_MICROS, episode.healed());
+      }
+      calmSince = episode.recovered();
+    }
+    long loadEnd = history.attempts().mapToLong(Exchange::start).max().orElse(0);
+    check(history, verdict, calmSince + SETTLING_MICROS, loadEnd);
+  }
+
+  private static void check(History history, Verdict verdict, long from, long to) {
+    for (Shape shape : Shape.values()) {
+      long[] chosen = latencies(history, shape, Mode.UNCACHED, from, to);
+      long[] baseline = latencies(history, shape, Mode.BASELINE, from, to);
+      if (Math.min(chosen.length, baseline.length) >= MIN_SAMPLES) {
+        verdict.expect(
+            Promise.PLANS,
+            medianBound(chosen, -1) <= medianBound(baseline, 1),
+            () ->
+                "%s from %d s to %d s: median %d µs, against the baseline's %d µs"
+                    .formatted(
+                        shape,
+                        from / 1_000_000,
+                        to / 1_000_000,
+                        chosen[chosen.length / 2],
+                        baseline[baseline.length / 2]));
       }
     }
   }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +61,12 @@ final class Injection {
     switch (fault) {
       case KILL -> kill(fault, List.of(victim()));
       case GATEWAY -> kill(fault, List.of(any(status.withRole("gateway"))));
-      case PLANNERS_DOWN -> kill(fault, status.withRole("planner"));
+
+      case PLANNERS_DOWN -> {
+        kill(fault, status.withRole("planner"));
+        // Long enough to test P4 without them, unless that would only test a dead cluster.
+        Thread.sleep(Duration.ofSeconds(outage() ? 0 : 80));
+      }
       case LEDGER_DOWN -> {
         List<String> members = shuffled(status.withRole("ledger"));
         int count = random.nextInt(members.size() / 2 + 1, members.size() + 1);
@@ -236,12 +242,19 @@ final class Injection {
     String gateway = hit(Fault.LATE_COMMIT, any(status.withRole("gateway")));
     Rule slow = new Rule((from, _) -> from.equals(gateway), false, 150, 0);
     cluster.links().add(slow);
-    Thread.sleep(Duration.ofSeconds(2));
+    workload.crowd(status.withRole("gateway").indexOf(gateway));
     cures.add(cluster.links().holdOpenConnections(gateway)::run);
     cluster.links().remove(slow);
     cluster.kill(List.of(gateway));
     cluster.start(List.of(gateway));
-    for (String voter : status.voters(any(status.shards()))) {
+    // Killing a ledger member would end the held connection to it.
+    List<String> ledger = status.withRole("ledger");
+    List<String> voters =
+        shuffled(status.shards()).stream()
+            .map(status::voters)
+            .min(Comparator.comparingLong(nodes -> nodes.stream().filter(ledger::contains).count()))
+            .orElseThrow();
+    for (String voter : voters) {
       Nemesis.awaitReady(cluster);
       if (status.canSpare(List.of(voter))) {
         hit(Fault.EMPTY_DISK, voter);
@@ -287,8 +300,8 @@ final class Injection {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private List<String> shuffled(List<String> nodes) {
-    List<String> copy = new ArrayList<>(nodes);
+  private <T> List<T> shuffled(List<T> choices) {
+    List<T> copy = new ArrayList<>(choices);
     Collections.shuffle(copy, random);
     return copy;
   }

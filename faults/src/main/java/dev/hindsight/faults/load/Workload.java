@@ -190,6 +190,17 @@ public final class Workload implements AutoCloseable {
     threads.invokeAll(Collections.nCopies(SURGE_QUERIES, query));
   }
 
+  /**
+   * Begins writes on one gateway for two seconds, so that some are at each step when it returns.
+   */
+  public void crowd(int gateway) throws InterruptedException {
+    for (int count = 0; count < 100; count++) {
+      Change change = new Change.Swap(fresh(2), Range.EMPTY);
+      threads.submit(() -> recorder.write(gateway, change, Repeat.NEVER));
+      Thread.sleep(20);
+    }
+  }
+
   /** Tries a wide write and a wide query on each gateway, and gives the first failure. */
   public Optional<Exchange> probe() throws InterruptedException {
     for (int gateway = 0; gateway < gateways.count(); gateway++) {
