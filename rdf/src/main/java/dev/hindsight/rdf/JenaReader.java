@@ -189,6 +189,14 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
           /* strictMode= */ true);
     }
 
+    /** Resolving is most of Jena's work, and changes no absolute IRI that has no dot segment. */
+    @Override
+    public String resolveIRI(String iri, long line, long column) {
+      boolean absolute =
+          iri.startsWith("http://") || iri.startsWith("https://") || iri.startsWith("urn:");
+      return absolute && !iri.contains("/.") ? iri : super.resolveIRI(iri, line, column);
+    }
+
     @Override
     public Triple createTriple(Node subject, Node predicate, Node object, long line, long column) {
       statementLine = line;

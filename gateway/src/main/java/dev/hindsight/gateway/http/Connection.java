@@ -6,6 +6,7 @@ import dev.hindsight.wire.Fiber;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int IDLE_MINUTES = 30;
+  private static final int LINGER_SECONDS = 30;
   private static final int STALLED_MINUTES = 5;
   private static final int MAX_PIPELINED_MESSAGES = 64;
 
@@ -92,8 +94,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Exchange exchange = current;
     if (exchange != null && message instanceof HttpContent content) {
       if (content.decoderResult().isFailure()) {
-        exchange.body().fail(new HindsightException(ErrorCode.BAD_REQUEST, "a malformed body"));
         closing = true;
+        if (handled) {
+          channel.close();
+        }
+        exchange.body().fail(new HindsightException(ErrorCode.BAD_REQUEST, "a malformed body"));
       } else {
         exchange.body().add(content.content(), content instanceof LastHttpContent);
       }
@@ -163,6 +168,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void closeAfterResponse() {
     closing = true;
+  }
+
+  /**
+   * Closes after the last response. Closing on unread input would reset it, so that is let pass.
+   */
+  void finish(boolean wellFormed) {
+    if ((wellFormed && (current == null || current.body().hasArrived())) || !channel.isActive()) {
+      channel.close();
+    } else {
+      ((DuplexChannel) channel).shutdownOutput();
+      channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
   }
 
   /** Waits until the client has taken enough of the response, or until {@link #wakeWriter}. */

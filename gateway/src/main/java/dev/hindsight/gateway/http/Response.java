@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -117,7 +116,9 @@ public final class Response {
     }
     state = State.ENDED;
     if (connection.isClosing()) {
-      channel.writeAndFlush(last).addListener(ChannelFutureListener.CLOSE);
+      channel
+          .writeAndFlush(last)
+          .addListener(_ -> connection.finish(request.decoderResult().isSuccess()));
     } else {
       channel.writeAndFlush(last, channel.voidPromise());
     }

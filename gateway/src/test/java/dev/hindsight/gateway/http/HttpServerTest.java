@@ -101,6 +101,16 @@ class HttpServerTest {
   }
 
   @Test
+  void aClientThatReadsOnlyAfterSendingStillHearsItsRefusal() throws IOException {
+    int length = Exchange.MAX_TEXT_BYTES + 1;
+    try (TestServer server = new TestServer(HttpServerTest::echo)) {
+      String head =
+          "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: " + length + "\r\n\r\n";
+      assertTrue(server.talk(head + "x".repeat(length)).contains("REQUEST_TOO_LARGE"));
+    }
+  }
+
+  @Test
   void parametersAreDecodedOnceAndStrictly() throws IOException {
     try (TestServer server = new TestServer(HttpServerTest::echo)) {
       assertTrue(
