@@ -23,6 +23,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.KeyFilters;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultCache;
+import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import io.netty.handler.ssl.SslContext;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
+import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -110,8 +112,6 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
-    // Loading Jena takes a second, which must not be spent on an event loop.
-    parsers.execute(Lookups::allTriples);
   }
 
   /**
@@ -127,7 +127,15 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways) {
+    loadJena();
     return new Gateway(settings, network, ledger, planners, gateways);
+  }
+
+  /** Two threads that start to use Jena at once deadlock in its classes' initialisers. */
+  private static synchronized void loadJena() {
+    JenaSystem.init();
+    Lookups.allTriples();
+    Queries.parseUpdate("CLEAR ALL");
   }
 
   private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
