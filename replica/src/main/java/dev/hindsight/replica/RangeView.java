@@ -23,6 +23,21 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
   }
 
   @Override
+  public void warmFinds(long[] hashes, int count) {
+    whole.warmFinds(hashes, count);
+  }
+
+  @Override
+  public void warmReads(int[] ids, int from, int to) {
+    whole.warmReads(ids, from, to);
+  }
+
+  @Override
+  public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {
+    whole.warmSeeks(predicate, subjects, keys, from, to);
+  }
+
+  @Override
   public Cursor cursor() {
     return new RangeCursor();
   }
