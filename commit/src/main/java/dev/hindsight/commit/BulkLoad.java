@@ -267,6 +267,13 @@ public final class BulkLoad {
    * {@link Writer#write}, and cleans up either way.
    */
   public CompletableFuture<Long> commit() {
+    return commit(Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #commit()}, but stops waiting for replicas once so much time has passed. */
+  public CompletableFuture<Long> commit(long limitMillis) {
+    long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
+    uploads.insistUntil(endMillis);
     if (!ending.compareAndSet(false, true)) {
       return CompletableFuture.failedFuture(
           Objects.requireNonNullElseGet(
@@ -277,7 +284,12 @@ public final class BulkLoad {
             cause -> {
               throw Committer.notApplied(cause);
             })
-        .thenCompose(addition -> committer.commit(rest, addition, COMMIT_PATIENCE_MILLIS))
+        .thenCompose(
+            addition ->
+                committer.commit(
+                    rest,
+                    addition,
+                    Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis())))
         .whenComplete(
             (_, cause) ->
                 cleanUp(

@@ -47,6 +47,7 @@ final class Uploads {
   private final Map<String, AtomicInteger> filesByNode = new ConcurrentHashMap<>();
   private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+  private volatile long endMillis = Long.MAX_VALUE;
   private volatile boolean stopped;
 
   Uploads(Network network, Executor threads, Layout layout, long load) {
@@ -96,7 +97,9 @@ final class Uploads {
         transfer(node, shard, file, path);
         return;
       } catch (HindsightException failure) {
-        if (stopped || majority.isDone() || Timers.SYSTEM.nowMillis() > deadlineMillis) {
+        if (stopped
+            || majority.isDone()
+            || Timers.SYSTEM.nowMillis() > Math.min(deadlineMillis, endMillis)) {
           throw failure;
         }
         Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
@@ -136,6 +139,11 @@ final class Uploads {
       byte[] request = new ReplicaRequest.LoadState(load, running).encode(shard.id());
       shard.nodes().forEach(node -> network.tell(node, Service.REPLICA, request));
     }
+  }
+
+  /** After this time a failed transfer is not tried again. */
+  void insistUntil(long millis) {
+    endMillis = millis;
   }
 
   void stop() {

@@ -18,6 +18,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,6 +153,23 @@ class WritesTest {
     assertEquals(ErrorCode.CANCELLED, HindsightException.of(load.commit().exceptionNow()).code());
     LocalCluster.await(() -> cluster.folderOf("gateway").toFile().list().length == 0);
     assertContent(List.of());
+  }
+
+  @Test
+  void aLoadWithoutAMajorityIsNotAppliedAndNamesTheStore() {
+    BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
+    try (BulkLoad.Feed feed = load.inserter()) {
+      quads(RIGHT, 0, 100).forEach(feed::add);
+    }
+    cluster.stop("a");
+    cluster.stop("b");
+
+    HindsightException failure =
+        assertThrows(HindsightException.class, () -> Fiber.await(load.commit(100)));
+
+    assertEquals(ErrorCode.WRITE_NOT_APPLIED, failure.code());
+    assertTrue(failure.getMessage().contains("store right"), failure.getMessage());
+    assertEquals(0, cluster.ledger.latest().version());
   }
 
   @Test
