@@ -43,6 +43,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       RunCommand.class,
       GoodputCommand.class,
+      LadderCommand.class,
       GainCommand.class,
       ThrashCommand.class,
       StalenessCommand.class,

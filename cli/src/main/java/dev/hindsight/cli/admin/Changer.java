@@ -92,10 +92,19 @@ final class Changer implements AutoCloseable {
   }
 
   void addCopy(Shard shard, String node, boolean voting) throws IOException {
+    beginCopy(shard, node);
+    finishCopy(shard, node, voting);
+  }
+
+  /** The node starts to fetch the shard. Many copies can be on their way at once. */
+  void beginCopy(Shard shard, String node) throws IOException {
     requireReplicaNode(node);
     if (!shard.nodes().contains(node)) {
       amend(new LayoutChange.AddFollower(shard.id(), node));
     }
+  }
+
+  void finishCopy(Shard shard, String node, boolean voting) throws IOException {
     awaitCopies(shard, List.of(node));
     if (voting && !shard.voters().contains(node)) {
       amend(new LayoutChange.AddVoter(shard.id(), node));

@@ -43,7 +43,12 @@ final class RebalanceCommand extends ChangeCommand {
       if (dryRun) {
         System.out.printf("%s would get a copy of %s.%n", addition.node(), changer.nameOf(shard));
       } else {
-        changer.addCopy(shard, addition.node(), false);
+        changer.beginCopy(shard, addition.node());
+      }
+    }
+    if (!dryRun) {
+      for (Balance.Addition addition : additions) {
+        changer.finishCopy(layout.shard(addition.shard()), addition.node(), false);
       }
     }
     System.out.printf(

@@ -1,0 +1,81 @@
+package dev.hindsight.bench;
+
+import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Summary;
+import dev.hindsight.bench.report.Tallies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "ladder",
+    mixinStandardHelpOptions = true,
+    description = "Send several rates in turn, in step with drivers on other machines.")
+final class LadderCommand extends DrivingCommand {
+  private static final int WARMUP_SECONDS = 3;
+
+  @Option(
+      names = "--rates",
+      required = true,
+      split = ",",
+      paramLabel = "RATE",
+      description = "This driver's queries a second at each step. 0 is a closed loop.")
+  List<Double> rates = List.of();
+
+  @Option(names = "--clients", description = "Queries in flight in a closed loop. Default: 256.")
+  int clients = 256;
+
+  @Option(
+      names = "--step",
+      paramLabel = "TIME",
+      converter = Seconds.class,
+      description = "Measured at each rate, after 3 s that are not. Default: 15s.")
+  int stepSeconds = 15;
+
+  @Option(
+      names = "--rest",
+      paramLabel = "TIME",
+      converter = Seconds.class,
+      description = "Left between steps, to check the last and prepare the next. Default: 15s.")
+  int restSeconds = 15;
+
+  @Option(
+      names = "--start-at",
+      required = true,
+      paramLabel = "EPOCH_SECONDS",
+      description = "When the first step begins.")
+  long startAt;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "Gets a report for each step, 1.json and so on, for 'merge'.")
+  Path folder = Path.of("");
+
+  @Override
+  List<Report> drive(Driver driver) throws IOException {
+    if (json != null || svg != null) {
+      throw new IllegalArgumentException("a ladder's reports go to --out; 'merge' draws them");
+    }
+    Files.createDirectories(folder);
+    List<Report> reports = new ArrayList<>();
+    Instant start = Instant.ofEpochSecond(startAt);
+    for (double rate : rates) {
+      Report report =
+          driver.run(load(rate, clients, WARMUP_SECONDS, stepSeconds), start, progress());
+      reports.add(report);
+      report.write(folder.resolve(reports.size() + ".json"));
+      out().printf("%,9.0f/s queries %s%n", rate, Summary.line(report.queries()));
+      out().printf("%12swrites  %s%n", "", Summary.line(report.totals.get(Tallies.WRITES))).flush();
+      start = start.plusSeconds(WARMUP_SECONDS + stepSeconds + restSeconds);
+    }
+    return reports;
+  }
+}
