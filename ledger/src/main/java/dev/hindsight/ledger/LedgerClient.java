@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 public interface LedgerClient extends AutoCloseable {
   /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
   static LedgerClient connect(Network network, List<String> members) {
-    return new RemoteLedger(network, members);
+    return connect(network, members, List.of());
+  }
+
+  /** A client that takes snapshots through the first of these {@link Relay}s that answers. */
+  static LedgerClient connect(Network network, List<String> members, List<String> relays) {
+    return new RemoteLedger(network, members, relays);
   }
 
   /**

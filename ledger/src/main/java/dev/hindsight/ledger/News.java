@@ -26,6 +26,12 @@ record News(long known, long base, List<byte[]> changes) {
         : changes.subList((int) (version - base), changes.size());
   }
 
+  /** Only the changes up to a version, which is then the one that is known. */
+  News through(long version) {
+    return new News(
+        version, base, changes.subList(0, Math.clamp(version - base, 0, changes.size())));
+  }
+
   Encoder encode(Encoder out) {
     return out.number(known).number(base).list(changes, Encoder::bytes);
   }

@@ -9,7 +9,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +23,6 @@ import java.util.function.Predicate;
 final class ReadService {
   static final long MAX_WAIT_MILLIS = 30_000;
 
-  private static final long LEAST_PACE_NANOS = 500_000;
-
-  /** With many gateways each is asked to slow down, so that all make 20,000 rounds a second. */
-  private static final long PACE_NANOS_PER_READER = 50_000;
-
-  private static final long CENSUS_NANOS = 1_000_000_000;
   private static final int MAX_WATCHES = 100_000;
 
   /** Compared by identity. */
@@ -44,9 +37,7 @@ final class ReadService {
   private final Machine machine;
   private final Feed feed;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
-  private final Set<Long> readers = new HashSet<>();
-  private long censusBeganNanos = System.nanoTime();
-  private int readersAtCensus;
+  private final Pacer pacer = new Pacer();
 
   ReadService(Machine machine) {
     this.machine = machine;
@@ -58,7 +49,7 @@ final class ReadService {
    * The reply is a pace, news, and for a reader that is too far behind, a version and its catalog.
    */
   CompletableFuture<byte[]> read(Decoder in) {
-    Encoder reply = new Encoder().number(paceNanos(in.fixed()));
+    Encoder reply = new Encoder().number(pacer.paceNanos(in.fixed()));
     long readerVersion = in.signed();
     feed.learn(News.decode(in));
     News news = feed.after(readerVersion);
@@ -71,18 +62,6 @@ final class ReadService {
           whole.encode(feed.after(whole.version()).encode(reply).number(whole.version()));
           return reply.toBytes();
         });
-  }
-
-  private synchronized long paceNanos(long reader) {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - censusBeganNanos > CENSUS_NANOS) {
-      readersAtCensus = readers.size();
-      readers.clear();
-      censusBeganNanos = nowNanos;
-    }
-    readers.add(reader);
-    return Math.max(
-        LEAST_PACE_NANOS, PACE_NANOS_PER_READER * Math.max(readersAtCensus, readers.size()));
   }
 
   CompletableFuture<byte[]> commits(Decoder in) {

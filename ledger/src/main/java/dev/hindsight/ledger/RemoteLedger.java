@@ -33,10 +33,10 @@ final class RemoteLedger implements LedgerClient {
   private final Semaphore openCommands = new Semaphore(MAX_OPEN_COMMANDS);
   private volatile boolean closed;
 
-  RemoteLedger(Network network, List<String> members) {
+  RemoteLedger(Network network, List<String> members, List<String> relays) {
     leaderFirst = new Members(network, members);
     quickestFirst = new Members(network, members);
-    snapshots = new Snapshots(new Members(network, members), copy);
+    snapshots = new Snapshots(new Members(network, members), copy, new Relays(network, relays));
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots {
   private final Members members;
   private final CatalogCopy copy;
+  private final Relays relays;
   private final long readerId = ThreadLocalRandom.current().nextLong();
 
   /** Callers that no round has been begun for yet, by their loop. */
@@ -31,7 +32,8 @@ final class Snapshots {
   private volatile long paceNanos;
   private volatile @Nullable Catalog latest;
 
-  Snapshots(Members members, CatalogCopy copy) {
+  Snapshots(Members members, CatalogCopy copy, Relays relays) {
+    this.relays = relays;
     this.members = members;
     this.copy = copy;
   }
@@ -71,8 +73,13 @@ final class Snapshots {
       waiting = new HashMap<>();
     }
     beganNanos = System.nanoTime();
-    new ReadRound(members, copy, readerId, home)
-        .run(paceNanos)
+    new RelayedRound(
+            relays,
+            copy,
+            readerId,
+            home,
+            () -> new ReadRound(members, copy, readerId, home).run(paceNanos))
+        .run()
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {

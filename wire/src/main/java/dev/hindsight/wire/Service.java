@@ -8,5 +8,6 @@ public enum Service {
   KEY_FILTER,
   PLANNER,
   GUARD,
-  NODE
+  NODE,
+  RELAY
 }

@@ -16,6 +16,7 @@ final class TopologyOptions {
           "--gateways",
           "--ledgers",
           "--planners",
+          "--relays",
           "--mirror");
 
   @Option(
@@ -41,6 +42,13 @@ final class TopologyOptions {
   @Nullable Integer planners;
 
   @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description =
+          "Nodes that read the ledger for gateways. Default: one for every 16, from 32 gateways.")
+  @Nullable Integer relays;
+
+  @Option(
       names = "--mirror",
       paramLabel = "STORE=OTHER",
       description = "Has OTHER's nodes keep a read-only copy of STORE. Repeatable.")
@@ -54,6 +62,7 @@ final class TopologyOptions {
         gateways,
         ledgers,
         planners,
+        relays,
         mirrors.stream().map(ClusterConfig.Mirror::parse).toList());
   }
 }

@@ -36,6 +36,8 @@ public final class Placement {
     }
   }
 
+  private static final int GATEWAYS_PER_RELAY = 16;
+
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;
 
@@ -55,8 +57,11 @@ public final class Placement {
     Placement placement = new Placement(sites);
     int room = sites.isEmpty() ? Integer.MAX_VALUE : sites.size();
     int ledgers = room < 3 ? 1 : (room >= 5 && (tls || topology.replicas() >= 5)) ? 5 : 3;
-    placement.spread(Role.GATEWAY, or(topology.gateways(), Math.min(2, room)));
+    int gateways = or(topology.gateways(), Math.min(2, room));
+    int relays = gateways < 2 * GATEWAYS_PER_RELAY ? 0 : gateways / GATEWAYS_PER_RELAY;
+    placement.spread(Role.GATEWAY, gateways);
     placement.spread(Role.LEDGER, or(topology.ledgers(), ledgers));
+    placement.spread(Role.RELAY, or(topology.relays(), relays));
     placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));
     List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
     for (String store : topology.stores()) {
@@ -137,7 +142,7 @@ public final class Placement {
   private static int weight(Role role) {
     return switch (role) {
       case GATEWAY -> 4;
-      case LEDGER -> 3;
+      case LEDGER, RELAY -> 3;
       case REPLICA, PLANNER -> 1;
     };
   }

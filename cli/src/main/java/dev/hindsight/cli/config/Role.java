@@ -8,6 +8,7 @@ public enum Role {
   GATEWAY,
   REPLICA,
   LEDGER,
+  RELAY,
   PLANNER;
 
   @JsonValue

@@ -11,6 +11,7 @@ public record Topology(
     @Nullable Integer gateways,
     @Nullable Integer ledgers,
     @Nullable Integer planners,
+    @Nullable Integer relays,
     List<ClusterConfig.Mirror> mirrors) {
 
   public Topology {
@@ -24,9 +25,10 @@ public record Topology(
         ledgers == null || List.of(1, 3, 5).contains(ledgers), "--ledgers must be 1, 3 or 5");
     Usage.require(
         planners == null || (planners >= 1 && planners <= 64), "--planners must be from 1 to 64");
+    Usage.require(relays == null || (relays >= 0 && relays <= 64), "--relays must be from 0 to 64");
   }
 
   public static Topology of(List<String> stores, int shards, int replicas, int gateways) {
-    return new Topology(stores, shards, replicas, gateways, null, null, List.of());
+    return new Topology(stores, shards, replicas, gateways, null, null, null, List.of());
   }
 }

@@ -31,7 +31,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
         switch (role) {
           case GATEWAY -> Math.clamp(cores / 2 / peers, 1, 16);
           case REPLICA -> Math.clamp(cores / peers, cores >= 16 ? 2 : 1, 8);
-          case LEDGER, PLANNER -> 1;
+          case LEDGER, RELAY, PLANNER -> 1;
         };
     return config.settings().loops().getOrDefault(role, suited);
   }
@@ -47,7 +47,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     return switch (role) {
       case GATEWAY -> Math.clamp(share / 4, 1536, 16 << 10);
       case REPLICA -> Math.clamp(share * 2 / 5, SMALLEST_HEAP_MIB, 8 << 10);
-      case LEDGER -> Math.clamp(share / 16, 512, 2 << 10);
+      case LEDGER, RELAY -> Math.clamp(share / 16, 512, 2 << 10);
       case PLANNER -> Math.clamp(share / 32, SMALLEST_HEAP_MIB, 1 << 10);
     };
   }
@@ -75,7 +75,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
    * A paused replica's queries go to its peers. A gateway's, and the ledger's writes, just wait.
    */
   private static boolean mustNotPause(NodeConfig node) {
-    return node.has(Role.GATEWAY) || node.has(Role.LEDGER);
+    return node.has(Role.GATEWAY) || node.has(Role.LEDGER) || node.has(Role.RELAY);
   }
 
   /** ZGC fills what it is given, so its soft limit follows the loops, which make the garbage. */

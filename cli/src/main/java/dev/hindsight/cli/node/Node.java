@@ -13,6 +13,7 @@ import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.ledger.Relay;
 import dev.hindsight.query.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
@@ -94,9 +95,13 @@ public final class Node {
     self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
-    LedgerClient ledger = keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER)));
+    LedgerClient ledger =
+        keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER), relays()));
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network);
+    }
+    if (self.has(Role.RELAY)) {
+      Relay.start(network, config.namesWith(Role.LEDGER));
     }
     if (self.has(Role.PLANNER)) {
       startPlanner(folder.of(Role.PLANNER), network);
@@ -110,6 +115,18 @@ public final class Node {
     network.serve(Service.NODE, new NodeControl(this::report));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     return keep(AddressWatch.start(self, network, ledger)).displaced();
+  }
+
+  /** Gateways are dealt out over the relays. Those of one relay have different second choices. */
+  private List<String> relays() {
+    int place = config.namesWith(Role.GATEWAY).indexOf(self.name());
+    List<String> relays = new ArrayList<>(config.namesWith(Role.RELAY));
+    if (place < 0 || relays.isEmpty()) {
+      return List.of();
+    }
+    Collections.rotate(relays, place);
+    Collections.rotate(relays.subList(1, relays.size()), place / relays.size());
+    return relays;
   }
 
   private int defaultLoops() {

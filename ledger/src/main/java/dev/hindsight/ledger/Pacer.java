@@ -1,0 +1,30 @@
+package dev.hindsight.ledger;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/** Tells each reader how long to leave between its rounds, so that all together are bearable. */
+final class Pacer {
+  private static final long LEAST_PACE_NANOS = 500_000;
+
+  /** All readers of one member or relay then make about 6,700 rounds a second. */
+  private static final long PACE_NANOS_PER_READER = 150_000;
+
+  private static final long CENSUS_NANOS = 1_000_000_000;
+
+  private final Set<Long> readers = new HashSet<>();
+  private long censusBeganNanos = System.nanoTime();
+  private int readersAtCensus;
+
+  synchronized long paceNanos(long reader) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - censusBeganNanos > CENSUS_NANOS) {
+      readersAtCensus = readers.size();
+      readers.clear();
+      censusBeganNanos = nowNanos;
+    }
+    readers.add(reader);
+    return Math.max(
+        LEAST_PACE_NANOS, PACE_NANOS_PER_READER * Math.max(readersAtCensus, readers.size()));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.hindsight.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RelayTest {
+  private static final List<String> RELAYS = List.of("r0", "r1");
+
+  private static void assertFresh(TestLedger ledger, LedgerClient reader) {
+    for (int writes = 0; writes < 4; writes++) {
+      ledger.write(writes);
+      long acknowledged = Fiber.await(ledger.client.snapshot()).version();
+      assertEquals(acknowledged, Fiber.await(reader.snapshot()).version());
+    }
+  }
+
+  @Test
+  void snapshotsStayFreshAsRelaysStopAndStartAgain(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      RELAYS.forEach(name -> Relay.start(ledger.networks.start(name), ledger.names));
+      LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
+      assertFresh(ledger, reader);
+      for (String name : RELAYS) {
+        ledger.networks.stop(name);
+        assertFresh(ledger, reader);
+      }
+    }
+  }
+
+  @Test
+  void aRelayThatLacksTheReadersHistoryIsPassedOver(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      Relay.start(ledger.networks.start("r0"), ledger.names);
+      LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
+      Fiber.await(reader.snapshot());
+      ledger.write(5);
+      assertFresh(ledger, reader);
+    }
+  }
+
+  @Test
+  void silentRelaysHoldUpNoRead(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      RELAYS.forEach(
+          name -> ledger.networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
+      assertFresh(ledger, LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS));
+    }
+  }
+
+  @Test
+  void aRelayGivesExactlyTheChangesUpToItsSnapshot(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      Relay.start(ledger.networks.start("r0"), ledger.names);
+      Relays relays = new Relays(ledger.networks.start("g"), RELAYS);
+      long first = news(relays, 0).known();
+      ledger.write(3);
+      News news = news(relays, first);
+      assertEquals(
+          List.of(first, first + 3, first + 3), List.of(news.base(), news.end(), news.known()));
+      assertEquals(first + 1, news.through(first + 1).end());
+    }
+  }
+
+  private static News news(Relays relays, long readerVersion) {
+    Decoder reply = new Decoder(Fiber.await(relays.call("r0", 1, readerVersion)));
+    reply.number();
+    return News.decode(reply);
+  }
+}
