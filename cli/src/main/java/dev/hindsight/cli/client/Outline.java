@@ -45,7 +45,8 @@ final class Outline {
     if (text.isEmpty()) {
       return "";
     }
-    return text.lines().count() == 1 ? name + ": " + text : name + ":\n" + text.indent(2);
+    boolean inline = text.lines().count() == 1 && !text.startsWith("- ");
+    return inline ? name + ": " + text : name + ":\n" + text.indent(2);
   }
 
   /** Whether it lists flat objects that all have the first one's members. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -204,13 +205,24 @@ public final class Node {
             config.namesWith(Role.GATEWAY)));
     // A store that is down does not make a gateway unready here: its own nodes say so.
     waits.add(
-        () -> {
-          if (ledger.latest() != null) {
-            return Stream.empty();
-          }
-          ledger.snapshot();
-          return Stream.of("gateway: waiting for the ledger");
-        });
+        () ->
+            ledger.latest() != null
+                ? Stream.empty()
+                : Stream.of("gateway: waiting for the ledger"));
+    fetchFirstCatalog(network, ledger);
+  }
+
+  private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {
+    ledger
+        .snapshot()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                network
+                    .loops()
+                    .schedule(() -> fetchFirstCatalog(network, ledger), 100, TimeUnit.MILLISECONDS);
+              }
+            });
   }
 
   private NodeReport report() {
