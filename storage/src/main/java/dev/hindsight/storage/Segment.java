@@ -18,9 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A layer in a mapped file. The body is the {@link Dictionary}, the forward and backward {@link
- * Adjacency}, the metadata that locates them and lists the graphs, and eight bytes giving the
- * metadata's position. The mapping lasts until the last holder releases it, even if the file goes.
+ * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
+ * forward and backward {@link Adjacency}, the metadata that locates them and lists the graphs, and
+ * eight bytes giving the metadata's position. The memory lasts until the last holder releases it,
+ * even if the file goes.
  */
 final class Segment implements Layer {
   static final int MARKER = 0x47455348; // "HSEG"
@@ -63,7 +64,7 @@ final class Segment implements Layer {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
       bytes = channel.size();
-      file = channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes, arena);
+      file = SegmentMemory.of(path, channel, checksum, arena);
     }
     long end = bytes - StoredFile.FOOTER_BYTES - Long.BYTES;
     long start = file.get(StoredFile.LONG, end);
@@ -79,7 +80,7 @@ final class Segment implements Layer {
     hasClears = graphs.stream().anyMatch(Graph::cleared);
   }
 
-  /** Checks a file in full, makes it durable and maps it. The caller is its one holder. */
+  /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
   @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
   static Segment open(Path path, boolean negated) throws IOException {
     Arena arena = Arena.ofShared();

@@ -31,7 +31,7 @@ final class StoredFile {
    * Linux caches a file in huge pages if it was written in them, which spares reads most TLB
    * misses.
    */
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private StoredFile() {}
 

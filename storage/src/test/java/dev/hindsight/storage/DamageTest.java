@@ -168,6 +168,18 @@ class DamageTest {
     assertCorrupt(() -> ShardStore.open(folder));
   }
 
+  @Test
+  void damageUnderAnOpenShardChangesNoAnswer() throws IOException {
+    Path folder = shard();
+    try (ShardStore store = ShardStore.open(folder)) {
+      var before = Quads.all(store, 2);
+      Path file = biggest(folder);
+      Files.write(file, new byte[(int) Files.size(file) / 2]);
+      assertEquals(before, Quads.all(store, 2));
+      assertCorrupt(store::verify);
+    }
+  }
+
   private static void rot(Path file) throws IOException {
     FileTime stamp = Files.getLastModifiedTime(file);
     flip(file, 500);
