@@ -122,11 +122,11 @@ final class Explorer {
     }
     PreparedPlan challenger = cell.prepare(candidate);
     List<Study.Recent> panel = cell.study.shuffledPanel();
-    boolean wary = cell.study.wary && !challenger.id().equals(selection.baseline().id());
+    int duels = challenger.id().equals(selection.baseline().id()) ? 0 : 2 * cell.study.revocations;
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> contest(trial, challenger, selection, panel, wary))
+        .run(cell, trial -> contest(trial, challenger, selection, panel, duels))
         .thenAccept(
             outcome -> {
               running--;
@@ -146,14 +146,13 @@ final class Explorer {
       PreparedPlan challenger,
       Selection selection,
       List<Study.Recent> panel,
-      boolean wary) {
+      int duels) {
     Contest contest = trial.challenge(challenger, selection, panel);
-    // Twice, so that a plan on the edge does not come and go with every lease.
+    // A plan on the edge must not come and go with every lease.
     return new Result(
         contest,
-        wary
-            && contest.isWon()
-            && IntStream.range(0, 2)
+        contest.isWon()
+            && IntStream.range(0, duels)
                 .anyMatch(
                     _ -> trial.duel(challenger, selection, panel).verdict() != Duel.Verdict.HOLDS));
   }

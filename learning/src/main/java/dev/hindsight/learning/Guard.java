@@ -210,7 +210,7 @@ final class Guard {
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";
-      cell.study.wary = true;
+      cell.study.revocations++;
       cell.study.suggestion = plan.choices();
       decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {

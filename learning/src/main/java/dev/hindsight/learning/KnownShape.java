@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
 
 /** A shape that this gateway has seen, with a cell for each class of its constants. */
 final class KnownShape {
-  private static final int MAX_CELLS = 48;
+  private static final int MAX_FINE_CELLS = 64;
+
+  /** Past that many cells, further classes go by their first two constants alone. */
+  private static final long COARSE_KEY = 0x7F;
 
   final String id;
   final Outline outline;
@@ -56,9 +59,7 @@ final class KnownShape {
     if (cell != null) {
       return cell;
     }
-    // Past the bound a class is still planned rightly, but anew for each query.
-    return cells.size() >= MAX_CELLS
-        ? new Cell(this, key)
-        : cells.computeIfAbsent(key, _ -> new Cell(this, key));
+    long kept = cells.size() < MAX_FINE_CELLS ? key : key & COARSE_KEY;
+    return cells.computeIfAbsent(kept, _ -> new Cell(this, kept));
   }
 }

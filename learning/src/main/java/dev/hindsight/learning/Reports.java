@@ -85,7 +85,7 @@ final class Reports {
    * Estimates rest on the counts of all stores, and so are not for a user who may read only some.
    */
   static void hideEstimates(Map<String, Object> explanation) {
-    explanation.remove("predictedWorkMicros");
+    explanation.keySet().removeAll(Set.of("class", "predictedWorkMicros"));
     for (Object step : (List<?>) requireNonNull(explanation.get("steps"))) {
       ((Map<?, ?>) step)
           .keySet()

@@ -111,10 +111,16 @@ final class Selector {
     return requireNonNull(
         cell.selection.updateAndGet(
             known -> {
-              if (known == null) {
-                return first(cell, catalog);
+              try {
+                if (known == null) {
+                  return first(cell, catalog);
+                }
+                return isFresh(known, catalog) ? known : recost(cell, known, catalog);
+              } catch (IllegalArgumentException unfit) {
+                LOG.warn("Shape {} runs its baseline", cell.shape.id, unfit);
+                PreparedPlan baseline = cell.prepare(cell.choose(catalog, Estimates.CATALOG));
+                return Selection.ofBaseline(catalog, baseline, "no other plan could be costed", 0);
               }
-              return isFresh(known, catalog) ? known : recost(cell, known, catalog);
             }));
   }
 

@@ -48,8 +48,8 @@ final class Study {
   long lastSeenNanos;
   boolean onTrial;
 
-  /** Once the guard has revoked a plan, the next must prove its latency before it is used. */
-  boolean wary;
+  /** For each plan that the guard has revoked, the next must win two duels before it is used. */
+  int revocations;
 
   /** Searches in a row that found nothing better. */
   int misses;
@@ -109,6 +109,7 @@ final class Study {
   /** Starts the search afresh, with no trust in what runs cost before. */
   void restart() {
     history.fade();
+    revocations = 0;
     verdicts.clear();
     panel.replaceAll(recent -> new Recent(recent.query(), "", recent.micros()));
     misses = 0;

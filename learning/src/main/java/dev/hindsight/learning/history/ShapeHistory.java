@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** All that the log says of one shape. Compaction keeps one of these in place of its samples. */
 public final class ShapeHistory {
-  private static final int MAX_CLASSES = 64;
+  private static final int MAX_CLASSES = 192;
 
   private final String shape;
   private final Changes changes = new Changes();
