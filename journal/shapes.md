@@ -44,6 +44,9 @@ Random queries on four threads found two more. Jena refuses a repeated `FROM NAM
 once deadlocked in the class initialisation of `NodeValue`, which would have hung a gateway that started under
 load; the parser now runs one query while its own class initialises.
 
+It took a million random queries to show that Jena loses track of aggregates after a subquery inside an
+expression, and refuses `MAX(EXISTS { SELECT ... })`. The parser now saves that state around each subquery.
+
 Jena's strict grammar also recurses once for each triple, so `INSERT DATA` with 20,000 triples and one blank
 node overflowed the stack. A long update is now parsed on a thread whose stack is sized from the text.
 

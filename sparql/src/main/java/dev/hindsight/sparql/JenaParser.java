@@ -6,6 +6,8 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.Nodes;
 import java.io.StringReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.irix.IRIx;
@@ -44,6 +46,11 @@ final class JenaParser extends SPARQLParser11 {
         "SELECT (COUNT(*) AS ?n) { ?s a/!a* [] FILTER(?s IN (1, 1.0, 1e0, true, '', ''@en, <s>)) }",
         Queries.DEFAULT_BASE);
   }
+
+  /** The state of the expression around each open subquery, which Jena would mix with its own. */
+  private record Enclosing(boolean allowsAggregates, int aggregateDepth) {}
+
+  private final Deque<Enclosing> enclosing = new ArrayDeque<>();
 
   private JenaParser(String text) {
     super(new DepthLimitedTokens(text));
@@ -108,6 +115,24 @@ final class JenaParser extends SPARQLParser11 {
 
   private static String brief(String text) {
     return text.length() <= 200 ? text : text.substring(0, 200) + "...";
+  }
+
+  @Override
+  protected void startSubSelect(int line, int column) {
+    enclosing.push(new Enclosing(getAllowAggregatesInExpressions(), super.getAggregateDepth()));
+    super.startSubSelect(line, column);
+  }
+
+  @Override
+  protected Query endSubSelect(int line, int column) {
+    setAllowAggregatesInExpressions(enclosing.pop().allowsAggregates);
+    return super.endSubSelect(line, column);
+  }
+
+  @Override
+  protected int getAggregateDepth() {
+    return super.getAggregateDepth()
+        - (enclosing.isEmpty() ? 0 : enclosing.getFirst().aggregateDepth);
   }
 
   // Jena would read <_:label> as a blank node of the data.

@@ -149,6 +149,10 @@ class QueriesTest {
 
   @Test
   void acceptsValidFormsThatJenaAloneRefuses() {
+    assertEquals(
+        List.of("b", "c"),
+        parse("SELECT (MAX(EXISTS { SELECT (COUNT(*) AS ?a) {} }) AS ?b) (COUNT(*) AS ?c) {}")
+            .variables());
     assertSameShape("ASK { FILTER(?x<-1) }", "ASK { FILTER(?x < 2) }");
     assertSameShape("ASK { FILTER REGEX(?x, '''\\\\i''') }", "ASK { FILTER REGEX(?x, 'a') }");
     assertEquals(

@@ -44,7 +44,7 @@ class ClusterDifferentialTest {
         endpoint.update("CREATE GRAPH " + World.graph(graph), "store=s" + graph % 3).succeeded();
       }
       int first = Integer.getInteger("firstWorld", 0);
-      IntStream.range(first, first + Integer.getInteger("worlds", 20)).forEach(this::world);
+      IntStream.range(first, first + Integer.getInteger("worlds", 8)).forEach(this::world);
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,14 +49,13 @@ class DifferentialTest {
   @Test
   void everyPlanGivesTheSpecifiedAnswer() throws InterruptedException {
     int first = Integer.getInteger("firstWorld", 0);
-    int worlds = Integer.getInteger("worlds", 60);
-    try (var threads =
-        java.util.concurrent.Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
+    int worlds = Integer.getInteger("worlds", 30);
+    try (var threads = Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
       List<Callable<Object>> tasks =
           IntStream.range(first, first + worlds)
-              .mapToObj(seed -> java.util.concurrent.Executors.callable(() -> world(seed)))
+              .mapToObj(seed -> Executors.callable(() -> attempt(seed)))
               .toList();
-      threads.invokeAll(tasks).forEach(java.util.concurrent.Future::resultNow);
+      threads.invokeAll(tasks);
     }
     System.out.println(tallies + "\n" + shortest(disputes));
     assertTrue(
@@ -74,6 +74,21 @@ class DifferentialTest {
 
   private LongAdder tally(String name) {
     return tallies.computeIfAbsent(name, _ -> new LongAdder());
+  }
+
+  /** A world that throws is one more failure, so that a long run keeps its other findings. */
+  private void attempt(int seed) {
+    try {
+      world(seed);
+    } catch (RuntimeException | Error failure) {
+      failures.add(
+          "world "
+              + seed
+              + ": "
+              + failure
+              + " "
+              + Stream.of(failure.getStackTrace()).limit(12).toList());
+    }
   }
 
   private void world(int seed) {

@@ -49,9 +49,14 @@ final class RandomQuery {
     if (oneIn(25)) {
       return new Drawn("ASK", from.toString(), " " + group(), false);
     }
-    String[] select = select().split(" WHERE", 2);
-    boolean ordered = select[1].endsWith(" #ordered\n");
-    return new Drawn(select[0], from.toString(), select[1], ordered);
+    String select = select();
+    int where = 0;
+    // An EXISTS in the SELECT clause may hold a WHERE of its own.
+    for (int depth = 0; depth > 0 || !select.startsWith(" WHERE", where); where++) {
+      depth += select.charAt(where) == '{' ? 1 : select.charAt(where) == '}' ? -1 : 0;
+    }
+    boolean ordered = select.endsWith(" #ordered\n");
+    return new Drawn(select.substring(0, where), from.toString(), select.substring(where), ordered);
   }
 
   private String select() {
