@@ -109,6 +109,9 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     require(reads > 0 && writes > 0, "--reads and --writes must be at least 1");
     require(urls == null || faults == null, "with --url, the faults are yours to inject");
+    require(
+        urls == null || urls.stream().allMatch(url -> url.toString().matches("https?://.+")),
+        "--url must begin with http:// or https://");
     require(faketime == null || Files.isRegularFile(faketime), "no such file: " + faketime);
     List<Fault> kinds = kinds();
     Path folder =

@@ -24,8 +24,6 @@ import java.util.function.Supplier;
  * it has been seen it must be in every answer at that version or later.
  */
 final class Replay {
-  private static final int MAX_DOUBTS = 18;
-
   private record Observation(
       Promise promise, long version, View view, Digest answer, Supplier<String> source) {}
 
@@ -114,7 +112,7 @@ final class Replay {
                       observation.answer().rows(),
                       expected.rows(),
                       open.size(),
-                      open.size() > MAX_DOUBTS
+                      open.size() > Subsets.MAX_EFFECTS
                           ? "too many to try"
                           : explain(observation.view(), surplus),
                       observation.source().get()));
@@ -124,33 +122,23 @@ final class Replay {
   /** Looks for sets of doubtful writes that make up the surplus, and keeps what all agree on. */
   private boolean settle(Observation observation, List<Doubt> open, Digest surplus) {
     // Of too many, the oldest are tried: an answer that cannot be explained counts as wrong.
-    int tried = Math.min(open.size(), MAX_DOUBTS);
-    Digest[] sums = new Digest[1 << tried];
-    int inAll = -1;
-    int inAny = 0;
-    for (int subset = 0; subset < sums.length; subset++) {
-      sums[subset] =
-          subset == 0
-              ? Digest.NONE
-              : sums[subset & (subset - 1)].plus(
-                  requireNonNull(
-                      open.get(Integer.numberOfTrailingZeros(subset))
-                          .effects
-                          .get(observation.view())));
-      if (sums[subset].equals(surplus)) {
-        inAll &= subset;
-        inAny |= subset;
-      }
-    }
-    if (inAll == -1) {
+    int tried = Math.min(open.size(), Subsets.MAX_EFFECTS);
+    Subsets found =
+        Subsets.summingTo(
+            surplus,
+            open.stream()
+                .limit(tried)
+                .map(doubt -> requireNonNull(doubt.effects.get(observation.view())))
+                .toList());
+    if (found == null) {
       return false;
     }
     for (int index = 0; index < tried && tried == open.size(); index++) {
       Doubt doubt = open.get(index);
-      if ((inAll >> index & 1) == 1) {
+      if ((found.inAll() >> index & 1) == 1) {
         doubt.effects.keySet().forEach(view -> doubtsAbout(view).remove(doubt));
         apply(doubt, observation.version());
-      } else if ((inAny >> index & 1) == 0) {
+      } else if ((found.inAny() >> index & 1) == 0) {
         doubt.earliest = observation.version() + 1;
       }
     }

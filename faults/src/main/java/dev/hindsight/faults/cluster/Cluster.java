@@ -104,7 +104,7 @@ public final class Cluster implements AutoCloseable {
       return Programs.run(all, command);
     } catch (IOException failure) {
       throw new IOException(
-          "cluster " + String.join(" ", arguments) + ": " + failure.getMessage(), failure);
+          "cluster " + arguments[0] + " failed: " + failure.getMessage(), failure);
     }
   }
 

@@ -175,6 +175,24 @@ class VerdictTest {
   }
 
   @Test
+  void thirtyWritesInDoubtAreToldApart() {
+    List<Change> held = new ArrayList<>();
+    for (int id = 1; id <= 30; id++) {
+      Change change = new Change.Swap(new Range(id, 1), Range.EMPTY);
+      write(id, change, unknown(1));
+      receipts.add(String.valueOf(id));
+      if (id % 3 == 0) {
+        held.add(change);
+      }
+    }
+    read(View.SCAN, ok(3, 15), held.toArray(Change[]::new));
+    assertBroken();
+    held.removeLast();
+    read(View.SCAN, ok(5, 16), held.toArray(Change[]::new));
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
   void aRepeatMayNotApplyAgain() {
     write(1, ADD_ONE, unknown(1), ok(3, 6));
     receipts.addAll(List.of("1", "1"));
