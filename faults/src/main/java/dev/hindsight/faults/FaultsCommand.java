@@ -71,6 +71,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--replicas", description = "For each shard.")
   private int replicas = 3;
 
+  @Option(names = "--relays", description = "Nodes that read the ledger for gateways.")
+  private int relays = 0;
+
   @Option(names = "--nodes", description = "Processes; 0 gives each role its own.")
   private int nodes = 6;
 
@@ -158,6 +161,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--stores=" + String.join(",", stores),
                 "--shards=" + shards,
                 "--replicas=" + replicas,
+                "--relays=" + relays,
                 "--port=" + port,
                 "--node-port=" + (port + 10),
                 "--loops=gateway=2",

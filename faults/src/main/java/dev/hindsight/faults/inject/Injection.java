@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /** The faults of one episode: whom they have hit so far, and how to lift them. */
 final class Injection {
   private static final List<String> ROLES =
-      List.of("replica", "replica", "ledger", "ledger", "gateway", "planner");
+      List.of("replica", "replica", "ledger", "ledger", "gateway", "planner", "relay");
   private static final List<Long> CLOCK_JUMP_SECONDS = List.of(5L, 120L, 86_400L, 400_000_000L);
 
   private interface Cure {

@@ -89,7 +89,8 @@ final class Intake {
     }
     if (bulk != null) {
       commits.authorize(rest, checkedGraphs::stream);
-      return commits.decide(bulk::commit);
+      BulkLoad load = bulk;
+      return commits.decide(() -> load.commit(call.deadline().remainingMillis()));
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(
