@@ -5,6 +5,7 @@ import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.wire.Network;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 
@@ -20,14 +21,17 @@ public final class QueryEngine {
    * @param pageRows the rows that a replica sends at a time
    * @param queryBytes the memory that one query may hold
    * @param totalBytes the memory that all queries may hold together
+   * @param keepAliveNanos how often a long result reminds the shards whose turn has not come
    */
-  public record Limits(int batchRows, int pageRows, long queryBytes, long totalBytes) {
+  public record Limits(
+      int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos) {
     public static final Limits DEFAULT =
         new Limits(
             8192,
             32_768,
             Runtime.getRuntime().maxMemory() / 4,
-            Runtime.getRuntime().maxMemory() / 3);
+            Runtime.getRuntime().maxMemory() / 3,
+            TimeUnit.SECONDS.toNanos(30));
   }
 
   private final Federation federation;

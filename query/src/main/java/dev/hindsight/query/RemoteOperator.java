@@ -263,6 +263,7 @@ final class RemoteOperator implements Operator {
     boolean wanted = memory.rows.join(run, keyed, sink);
     int maxRows = run.federation().limits().pageRows();
     RemoteOperator checker = null;
+    long remindedNanos = System.nanoTime();
     for (int i = 0; wanted && i < firstPages.size(); i++) {
       Sent sent = memory.pending.get(i);
       long earlierStores = (1L << sent.call.shard().store()) - 1;
@@ -290,10 +291,24 @@ final class RemoteOperator implements Operator {
         if (wanted && more) {
           pages.add(nextPage(run, sent, rows));
         }
+        if (wanted
+            && System.nanoTime() - remindedNanos > run.federation().limits().keepAliveNanos()) {
+          keepAlive(run, memory.pending, firstPages, i + 1);
+          remindedNanos = System.nanoTime();
+        }
       }
     }
     memory.pending.forEach(sent -> sent.call.close());
     return wanted;
+  }
+
+  /** Takes a row from each later call, since a replica drops a result that nobody reads. */
+  private void keepAlive(QueryRun run, List<Sent> calls, List<List<Page>> pages, int from) {
+    for (int i = from; i < calls.size(); i++) {
+      if (!pages.get(i).getLast().isLast()) {
+        pages.get(i).add(nextPage(run, calls.get(i), 1));
+      }
+    }
   }
 
   /** The same fragment with whole rows as its keys, which so asks whether a store holds them. */

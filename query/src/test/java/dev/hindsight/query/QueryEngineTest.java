@@ -82,7 +82,8 @@ class QueryEngineTest {
     insert(0, numbered(0, 30_000));
     insert(2, numbered(20_000, 50_000));
     QueryEngine small =
-        new QueryEngine(stores, Endpoints.NONE, new QueryEngine.Limits(256, 512, 1 << 20, 1 << 20));
+        new QueryEngine(
+            stores, Endpoints.NONE, new QueryEngine.Limits(256, 512, 1 << 20, 1 << 20, 0));
 
     List<List<Term>> rows =
         stores.select(small, PREFIX + "SELECT * { ?s :p ?o }", new ArrayList<>());

@@ -145,7 +145,8 @@ public final class TestFederation implements Network, AutoCloseable {
                 sizes[random.nextInt(sizes.length)],
                 sizes[random.nextInt(sizes.length)],
                 1L << 30,
-                1L << 31));
+                1L << 31,
+                random.nextBoolean() ? 0 : Long.MAX_VALUE));
     Rows rows = new Rows();
     while (true) {
       Choices choices =
