@@ -47,6 +47,11 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+      <version>1.22.0</version>
+    </dependency>
   </dependencies>
 
   <!-- Packaging leaves the whole program, with its libraries, in target/lib. -->

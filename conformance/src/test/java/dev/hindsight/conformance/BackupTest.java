@@ -3,13 +3,13 @@ package dev.hindsight.conformance;
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.config.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,18 +25,49 @@ class BackupTest {
   @TempDir Path folder;
 
   private static List<String> quads(String url) {
-    return succeeds("export", url).replaceAll("_:\\S+", "_:").lines().sorted().toList();
+    return succeeds("export", url).lines().sorted().toList();
+  }
+
+  private static List<JsonNode> homes(String url) throws IOException {
+    return Json.MAPPER.readTree(succeeds("stores", url)).findValues("graphs");
+  }
+
+  /** Cuts each file short and changes it, and puts it back. */
+  private static void assertDamageIsRefused(Path backup, String url) throws IOException {
+    for (String name : List.of("data.nq.gz", "backup.json", "SHA256SUMS")) {
+      Path file = backup.resolve(name);
+      byte[] whole = Files.readAllBytes(file);
+      Files.write(file, Arrays.copyOf(whole, whole.length / 2));
+      failsWith("cut short or damaged", "restore", url, backup);
+      byte[] damaged = whole.clone();
+      damaged[damaged.length / 2] ^= 1;
+      Files.write(file, damaged);
+      failsWith("cut short or damaged", "restore", url, backup);
+      Files.delete(file);
+      failsWith("not a finished backup", "restore", url, backup);
+      Files.write(file, whole);
+    }
   }
 
   @Test
   void restoreIntoAnotherShapeKeepsDataHomesAndSharedBlankNodes() throws IOException {
     Path backup = folder.resolve("backup");
     List<String> saved;
+    List<JsonNode> homes;
     try (TestCluster old = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
       String url = "--url=" + old.gateway();
       succeeds("update", url, DATA);
       Path file = Files.writeString(folder.resolve("g.nt"), "<urn:s> <urn:r> <urn:o> .\n");
       succeeds("load", url, "--store=b", "--graph=urn:g", file);
+      String odd = "_:g <urn:name> \"\\u0000\\uFEFF\\U0001F48A\\r\\\\\"^^<urn:type> _:g .\n";
+      succeeds("load", url, "--store=b", Files.writeString(folder.resolve("odd.nq"), odd));
+      succeeds(
+          "load",
+          url,
+          "--store=a",
+          Files.writeString(folder.resolve("list.ttl"), "[] <urn:list> (1) ."));
+      succeeds("update", url, "INSERT { ?x <urn:made> 1 } WHERE { BIND(BNODE('a b') AS ?x) }");
+      homes = homes(url);
       succeeds("backup", url, backup);
       saved = quads(url);
       failsWith("not empty", "restore", url, backup);
@@ -45,21 +76,13 @@ class BackupTest {
     try (TestCluster fresh =
         TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1", "--shards=3")) {
       String url = "--url=" + fresh.gateway();
-      Path data = backup.resolve("data.nq.gz");
-      byte[] whole = Files.readAllBytes(data);
-      byte[] damaged = whole.clone();
-      damaged[damaged.length - 6] ^= 1;
-      Files.write(data, damaged);
-      failsWith("data.nq.gz", "restore", url, backup);
-      failsWith("not a finished backup", "restore", url, folder);
-
-      Files.write(data, whole);
+      assertDamageIsRefused(backup, url);
       succeeds("restore", url, backup);
-      assertEquals(4, saved.size());
+      assertEquals(9, saved.size());
       assertEquals(saved, quads(url));
       assertEquals("true\n", succeeds("query", url, "ASK { ?x <urn:p> 007; <urn:q> 1 }"));
-      JsonNode second = Json.MAPPER.readTree(succeeds("stores", url)).at("/stores/1/graphs");
-      assertTrue(second.toString().contains("urn:g"), second.toString());
+      assertEquals(3, homes.getLast().size());
+      assertEquals(homes, homes(url));
     }
   }
 }

@@ -12,9 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param base resolves relative IRIs; without one they are errors
  * @param rejects hears of each bad line, which is then skipped; without it a bad line is an error.
  *     Only N-Triples and N-Quads can skip. It is called from several threads, one at a time.
+ * @param keepsLabels whether blank nodes keep their labels, and so are not new. Only N-Triples and
+ *     N-Quads can.
  */
 public record Document(
-    String name, Syntax syntax, @Nullable String base, @Nullable Consumer<String> rejects) {
+    String name,
+    Syntax syntax,
+    @Nullable String base,
+    @Nullable Consumer<String> rejects,
+    boolean keepsLabels) {
+  public Document {
+    if (keepsLabels && syntax != Syntax.N_TRIPLES && syntax != Syntax.N_QUADS) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, name + ": only N-Triples and N-Quads can keep their labels");
+    }
+  }
+
+  public Document(
+      String name, Syntax syntax, @Nullable String base, @Nullable Consumer<String> rejects) {
+    this(name, syntax, base, rejects, false);
+  }
 
   HindsightException failure(ErrorCode code, long line, long column, String problem) {
     String place = (line > 0 ? ", line " + line : "") + (column > 0 ? ", column " + column : "");

@@ -31,7 +31,7 @@ final class LineReader {
 
   private final InputStream input;
   private final Document document;
-  private final String blankPrefix = BlankLabels.freshPrefix();
+  private final String blankPrefix;
   private final ReentrantLock turn = new ReentrantLock();
   private byte[] unfinishedLine = {};
   private long nextLine = 1;
@@ -42,6 +42,7 @@ final class LineReader {
   LineReader(InputStream input, Document document) {
     this.input = input;
     this.document = document;
+    blankPrefix = document.keepsLabels() ? "" : BlankLabels.freshPrefix();
   }
 
   /** Returns once no sink is in use any more. A short document is read by the caller alone. */

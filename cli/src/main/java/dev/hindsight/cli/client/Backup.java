@@ -7,15 +7,17 @@ import dev.hindsight.cli.config.TextFiles;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
- * What a backup's folder holds beside its data. This file is written last, so a folder without it
- * is no backup.
+ * A backup's folder: the data, this manifest, and the SHA-256 of both as {@code sha256sum} writes
+ * them. The sums are written last, so a folder without them is no backup.
  *
  * @param graphs for each store, in order, the graphs whose home it is
  */
@@ -23,32 +25,56 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
   static final int FORMAT = 1;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
+  private static final String SUMS = "SHA256SUMS";
 
+  /** Reads the whole backup, and refuses one that is unfinished or damaged. */
   static Backup read(Path folder) throws IOException {
+    Usage.require(Files.isDirectory(folder), folder + " is not a folder");
+    for (String name : List.of(SUMS, MANIFEST, DATA)) {
+      Usage.require(
+          Files.exists(folder.resolve(name)),
+          folder + " is not a finished backup: it has no " + name);
+    }
+    List<String> sums = TextFiles.read(folder.resolve(SUMS)).lines().toList();
     Path file = folder.resolve(MANIFEST);
-    Usage.require(Files.exists(file), folder + " is not a finished backup: it has no " + MANIFEST);
+    requireIntact(folder, MANIFEST, sums);
     try {
       JsonNode tree = Json.MAPPER.readTree(TextFiles.read(file));
       Usage.require(tree.path("format").asInt() == FORMAT, file + " is not of format " + FORMAT);
-      Backup backup = Json.MAPPER.treeToValue(tree, Backup.class);
-      Usage.require(
-          Files.size(folder.resolve(DATA)) == backup.bytes,
-          folder.resolve(DATA) + " is not the size that the backup wrote");
-      return backup;
+      requireIntact(folder, DATA, sums);
+      return Json.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {
       throw Usage.error(file + " is malformed: " + failure.getOriginalMessage());
     }
   }
 
+  private static void requireIntact(Path folder, String name, List<String> sums)
+      throws IOException {
+    Usage.require(
+        sums.contains(sumLine(folder, name)),
+        folder.resolve(name) + " is cut short or damaged: it does not match " + SUMS);
+  }
+
+  private static String sumLine(Path folder, String name) throws IOException {
+    try (InputStream file = Files.newInputStream(folder.resolve(name))) {
+      return DigestUtils.sha256Hex(file) + "  " + name;
+    }
+  }
+
+  /** Finishes a backup whose data has been written. */
   void write(Path folder) throws IOException {
     Folders.sync(folder.resolve(DATA));
     TextFiles.writePrivate(folder.resolve(MANIFEST), Json.pretty(this) + "\n");
+    TextFiles.writePrivate(
+        folder.resolve(SUMS), sumLine(folder, MANIFEST) + "\n" + sumLine(folder, DATA) + "\n");
   }
 
   /** The cluster's stores, each with its graphs. */
   static Map<String, List<String>> graphsOf(GatewayClient client) throws IOException {
+    JsonNode listing = client.json(client.request("/stores"));
+    Usage.require(listing.path("all").asBoolean(), "the token must be able to read every store");
     Map<String, List<String>> graphs = new LinkedHashMap<>();
-    for (JsonNode store : client.json(client.request("/stores")).path("stores")) {
+    for (JsonNode store : listing.path("stores")) {
       graphs.put(
           store.path("name").asText(),
           store.required("graphs").valueStream().map(JsonNode::asText).toList());

@@ -1,14 +1,19 @@
 package dev.hindsight.cli.client;
 
 import dev.hindsight.cli.config.Usage;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
@@ -19,6 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Save one version of all stores, while the cluster serves.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final int ATTEMPTS = 5;
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
 
@@ -30,37 +37,71 @@ public final class BackupCommand implements Callable<Integer> {
     Usage.require(Folders.list(Folders.create(folder)).isEmpty(), folder + " is not empty");
     Path data = folder.resolve(Backup.DATA);
     try (GatewayClient client = gateway.connect()) {
-      HttpResponse<InputStream> response = ExportCommand.export(client);
-      try (InputStream body = response.body()) {
-        save(body, data);
-      } catch (IOException failure) {
+      Backup.graphsOf(client); // Refuses too weak a token before any work.
+      Files.createFile(
+          data, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Backup backup;
+      try {
+        backup = saveWithRetries(client, data);
+      } catch (IOException | RuntimeException failure) {
         Files.deleteIfExists(data);
-        throw new IOException("the backup broke off: " + Usage.describe(failure), failure);
+        throw failure;
       }
-      long version = response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
-      // A graph never changes its home, so a later list covers every graph in the data.
-      Backup backup = new Backup(Backup.FORMAT, version, Files.size(data), Backup.graphsOf(client));
       backup.write(folder);
       System.out.printf(
           "Saved version %d of %s in %s (%,.1f MB).%n",
-          version, String.join(", ", backup.graphs().keySet()), folder, backup.bytes() / 1e6);
+          backup.version(),
+          String.join(", ", backup.graphs().keySet()),
+          folder,
+          backup.bytes() / 1e6);
     }
     return 0;
   }
 
-  private static void save(InputStream body, Path file) throws IOException {
-    try (Progress progress = new Progress();
+  /** Replicas give rows in different orders, so a broken export starts again, on a new version. */
+  private static Backup saveWithRetries(GatewayClient client, Path data) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return save(client, data);
+      } catch (HindsightException failure) {
+        int status = failure.code().httpStatus();
+        if (attempt == ATTEMPTS || (status != 429 && status != 503)) {
+          throw failure;
+        }
+        System.err.println("Starting again: " + failure.getMessage());
+        Fiber.sleepNanos(FIRST_PAUSE_NANOS << attempt);
+      }
+    }
+  }
+
+  private static Backup save(GatewayClient client, Path data) throws IOException {
+    HttpResponse<InputStream> response = ExportCommand.export(client);
+    try (InputStream body = response.body();
+        Progress progress = new Progress();
         OutputStream out =
-            new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES) {
+            new GZIPOutputStream(Files.newOutputStream(data), BUFFER_BYTES) {
               {
                 def.setLevel(Deflater.BEST_SPEED);
               }
             }) {
       byte[] buffer = new byte[BUFFER_BYTES];
-      for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
+      for (int count = read(body, buffer); count >= 0; count = read(body, buffer)) {
         out.write(buffer, 0, count);
-        progress.show(() -> "Saved %,.1f MB".formatted(file.toFile().length() / 1e6));
+        progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
+    }
+    long version = response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
+    // A graph never changes its home, so a later list covers every graph in the data.
+    return new Backup(Backup.FORMAT, version, Files.size(data), Backup.graphsOf(client));
+  }
+
+  /** Tells a broken transfer, which may pass, from a failure to write the file. */
+  private static int read(InputStream body, byte[] buffer) {
+    try {
+      return body.read(buffer);
+    } catch (IOException failure) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE, "the backup broke off: " + Usage.describe(failure), failure);
     }
   }
 }

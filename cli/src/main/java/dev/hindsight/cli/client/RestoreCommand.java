@@ -49,11 +49,20 @@ public final class RestoreCommand implements Callable<Integer> {
         for (String graph : homeless) {
           client.json(
               client
-                  .request("/load", "store", store.getKey(), "graph", graph, "format", "nt")
+                  .request(
+                      "/load",
+                      "store",
+                      store.getKey(),
+                      "graph",
+                      graph,
+                      "format",
+                      "nt",
+                      "keep-labels",
+                      true)
                   .POST(HttpRequest.BodyPublishers.noBody()));
         }
       }
-      // One file, so that a blank node which several stores share stays one node.
+
       AtomicLong sent = new AtomicLong();
       Upload upload =
           new Upload(
@@ -63,7 +72,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 progress.show(
                     () -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, backup.bytes() / 1e6));
               });
-      long quads = client.json(upload.into(client.request("/load"))).path("triples").asLong();
+      long quads =
+          client
+              .json(upload.into(client.request("/load", "keep-labels", true)))
+              .path("triples")
+              .asLong();
       progress.close();
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }

@@ -114,6 +114,16 @@ class AccessTest extends OnSmallCluster {
   }
 
   @Test
+  void onlyAnAdministratorNamesBlankNodesAndOnlyAFullReaderIsToldThatItSeesAll() {
+    assertEquals(
+        "403 FORBIDDEN", writer.send("POST", "/load?format=nt&keep-labels=true").problem());
+    assertEquals(
+        "400 BAD_REQUEST", root.send("POST", "/load?format=ttl&keep-labels=true").problem());
+    assertEquals("false", reader.get("/stores").json().get("all").asText());
+    assertEquals("true", root.get("/stores").json().get("all").asText());
+  }
+
+  @Test
   void aWriterChangesOnlyItsOwnStores() {
     load("b", SECRET);
     for (String update :

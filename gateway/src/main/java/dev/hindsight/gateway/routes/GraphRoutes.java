@@ -24,10 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The Graph Store Protocol, the export of every graph, and bulk loads. */
 final class GraphRoutes {
+  private static final Pattern BLANK = Pattern.compile("_:\\w([\\w.-]*[\\w-])?");
+
   private GraphRoutes() {}
 
   static void load(Call call) {
@@ -35,7 +38,11 @@ final class GraphRoutes {
     Route.segments(exchange, 0);
     exchange.allow("POST");
     Commits commits = beginUpload(call);
-    Term graph = Objects.requireNonNullElse(graphOf(call), commits.store().graph());
+    String named = call.parameters().one("graph");
+    Term graph =
+        named != null && BLANK.matcher(named).matches() && Upload.keepsLabels(call)
+            ? Term.blank(named.substring("_:".length()))
+            : Objects.requireNonNullElse(graphOf(call), commits.store().graph());
     exchange.response().json(200, Upload.run(call, commits, graph, false, null));
   }
 

@@ -112,7 +112,10 @@ public final class Metrics {
     Gauge writable =
         gauge(registry, "store_writable", "Whether each shard has a majority.", "store");
     Gauge voters = gauge(registry, "store_voters", "Serving voters of the worst shard.", "store");
+    Gauge missing =
+        gauge(registry, "store_missing_voters", "Silent voters of the worst shard.", "store");
     for (Store store : survey.stores()) {
+      missing.labelValues(store.name()).set(survey.missingVoters(store));
       readable.labelValues(store.name()).set(survey.isReadable(store) ? 1 : 0);
       writable.labelValues(store.name()).set(survey.isWritable(store) ? 1 : 0);
       voters.labelValues(store.name()).set(survey.servingVoters(store));

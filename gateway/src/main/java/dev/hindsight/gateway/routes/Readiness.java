@@ -43,6 +43,14 @@ public final class Readiness {
       return shards(store).mapToInt(this::servingVoters).min().orElse(0);
     }
 
+    /** The most voters that any of a store's shards is without. */
+    int missingVoters(Store store) {
+      return shards(store)
+          .mapToInt(shard -> shard.voters().size() - servingVoters(shard))
+          .max()
+          .orElse(0);
+    }
+
     boolean isReadable(Store store) {
       return shards(store).noneMatch(shard -> serving(shard).isEmpty());
     }
@@ -163,13 +171,22 @@ public final class Readiness {
             .toList();
     call.exchange()
         .response()
-        .json(200, Json.object("version", catalog.version(), "stores", stores));
+        .json(
+            200,
+            Json.object(
+                "version",
+                catalog.version(),
+                "all",
+                rights.read() == Rights.ALL,
+                "stores",
+                stores));
   }
 
   private static List<String> graphsOf(Store store, Catalog catalog) {
     return catalog.graphs().entrySet().stream()
-        .filter(home -> home.getValue() == store.id() && home.getKey().kind() == TermKind.IRI)
-        .map(home -> home.getKey().text())
+        .filter(home -> home.getValue() == store.id())
+        .map(Map.Entry::getKey)
+        .map(graph -> graph.kind() == TermKind.BLANK ? graph.toString() : graph.text())
         .sorted()
         .toList();
   }

@@ -46,6 +46,7 @@ public final class Upload {
   private final @Nullable String format;
   private final @Nullable String base;
   private final boolean skipping;
+  private final boolean keepsLabels;
   private final List<String> rejects = new ArrayList<>();
 
   private Upload(Call call, Intake intake, @Nullable String usualBase) {
@@ -55,6 +56,16 @@ public final class Upload {
     String given = call.parameters().one("base");
     base = given == null ? usualBase : TermRules.iri(given).text();
     skipping = call.parameters().flag("skip-bad");
+    keepsLabels = keepsLabels(call);
+  }
+
+  /** Whether a load names blank nodes by their labels, which may be those of any store's data. */
+  public static boolean keepsLabels(Call call) {
+    boolean keeps = call.parameters().flag("keep-labels");
+    if (keeps) {
+      call.rights().requireAdmin();
+    }
+    return keeps;
   }
 
   /**
@@ -131,7 +142,9 @@ public final class Upload {
   private void read(InputStream file, String name, Syntax syntax) {
     readerFor(call)
         .read(
-            file, new Document(name, syntax, base, skipping ? this::reject : null), intake.sinks());
+            file,
+            new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels),
+            intake.sinks());
   }
 
   private void reject(String problem) {

@@ -1,0 +1,83 @@
+# One group for each promise. docs/monitoring.md says what to do about each alert.
+groups:
+  - name: exact-answers
+    rules:
+      - alert: HindsightVersionWentBack
+        expr: resets(hindsight_version[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} saw the version go back, so acknowledged writes may be missing."
+      # A failure's series starts at 1, which increase() would miss.
+      - alert: HindsightInternalErrors
+        expr: >-
+          increase(hindsight_request_failures_total{code=~"CORRUPT|INTERNAL"}[10m]) > 0
+          or (hindsight_request_failures_total{code=~"CORRUPT|INTERNAL"} unless last_over_time(hindsight_request_failures_total{code=~"CORRUPT|INTERNAL"}[1h] offset 10m))
+        labels: { severity: critical }
+        annotations:
+          summary: "Requests to {{ $labels.instance }} failed with {{ $labels.code }}. See its log."
+  - name: durable-writes
+    rules:
+      - alert: HindsightReplicaMissing
+        expr: min by (job, store) (hindsight_store_missing_voters) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Store {{ $labels.store }} is short of a replica. Start or replace its node."
+      - alert: HindsightStoreTakesNoWrites
+        expr: max by (job, store) (hindsight_store_writable) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A shard of store {{ $labels.store }} has no majority."
+  - name: explicit-failures
+    rules:
+      - alert: HindsightGatewayDown
+        expr: up{job="hindsight"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: HindsightLedgerUnreachable
+        expr: hindsight_ledger_up == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the ledger, so it answers nothing."
+      - alert: HindsightStoreUnreachable
+        expr: hindsight_store_readable == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Queries on {{ $labels.instance }} that need store {{ $labels.store }} fail."
+  - name: no-lasting-regression
+    rules:
+      - alert: HindsightPlansKeepRegressing
+        expr: rate(hindsight_leases_revoked_total[10m]) * 600 > 10 + hindsight_shapes / 10
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Learned plans on {{ $labels.instance }} keep going back to their baselines."
+      - alert: HindsightSamplesLost
+        expr: rate(hindsight_samples_shed_total[5m]) > 0.1 * rate(hindsight_samples_produced_total[5m])
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops over a tenth of its samples. Check the planners."
+  - name: quick-refusals
+    rules:
+      - alert: HindsightOverloaded
+        expr: >-
+          sum by (job) (rate(hindsight_request_failures_total{code="OVERLOADED"}[5m]))
+          > 0.01 * sum by (job) (rate(hindsight_request_seconds_count{route=~"sparql|update"}[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1 request in 100 is refused."
+      - alert: HindsightQueriesSlow
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (job, instance, le) (rate(hindsight_request_seconds_bucket{route="sparql"}[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of queries on {{ $labels.instance }} is over 1 s."
