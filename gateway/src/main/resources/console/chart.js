@@ -16,12 +16,13 @@ function ticks(values) {
 export function chart(periods, changes) {
   const points = (kind) =>
     periods
-      .filter((period) => period[`${kind}Millis`] > 0)
-      .map((period) => ({
+      .map((period, index) => ({
+        continues: periods[index - 1]?.[`${kind}Millis`] > 0,
         time: Date.parse(period.time),
         value: period[`${kind}Millis`],
         runs: kind === "learned" ? period.learned : period.queries - period.learned,
-      }));
+      }))
+      .filter(({ value }) => value > 0);
   const [baseline, learned] = [points("baseline"), points("learned")];
   const all = [...baseline, ...learned];
   if (all.length === 0) return note("No query of this shape has finished on this gateway yet.");
@@ -38,7 +39,7 @@ export function chart(periods, changes) {
     svg(
       "g",
       { class: `series ${kind}` },
-      svg("polyline", { points: own.map(({ time, value }) => `${x(time)},${y(value)}`).join(" ") }),
+      svg("path", { d: own.map((at) => `${at.continues ? "L" : "M"}${x(at.time)},${y(at.value)}`).join("") }),
       own.map(({ time, value, runs }) =>
         svg(
           "circle",
@@ -61,8 +62,6 @@ export function chart(periods, changes) {
       )
     );
   };
-  const last = baseline.at(-1);
-  const isCarried = last && learned.at(-1)?.time > last.time;
   return html(
     "div",
     { class: "chart" },
@@ -77,7 +76,6 @@ export function chart(periods, changes) {
         .map((quarter) => start + (quarter * (end - start)) / 4)
         .map((time) => svg("text", { x: x(time), y: HEIGHT - 4 }, clock(time))),
       changes.map(marker),
-      isCarried && svg("line", { class: "carried", x1: x(last.time), x2: x(end), y1: y(last.value), y2: y(last.value) }),
       series("baseline", baseline),
       series("learned", learned),
     ),
@@ -85,7 +83,7 @@ export function chart(periods, changes) {
       "div",
       { class: "legend" },
       html("i", { class: "baseline" }),
-      isCarried ? "baseline (dashed: as last served)" : "baseline",
+      "baseline",
       html("i", { class: "learned" }),
       "learned",
     ),
