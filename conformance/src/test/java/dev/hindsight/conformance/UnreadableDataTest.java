@@ -1,0 +1,49 @@
+package dev.hindsight.conformance;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.cli.local.Patience;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UnreadableDataTest {
+  @Test
+  void aLiveGatewayWhoseDataIsUnreadableIsNotReady() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      Endpoint gateway = new Endpoint(cluster.gateway());
+      gateway.update("INSERT DATA { <urn:s> <urn:p> 1 }", "").succeeded();
+      String node = cluster.local().names().getFirst();
+      cluster.command("down");
+      try (Stream<Path> files =
+          Files.walk(cluster.local().process(node).folder().resolve("replica"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.write(file, new byte[] {1, 2, 3});
+        }
+      }
+
+      cluster.command("start", node);
+
+      assertTrue(
+          Patience.await(
+              Duration.ofSeconds(60), () -> metrics(gateway).contains("hindsight_ledger_up 1")));
+      assertTrue(metrics(gateway).contains("hindsight_store_readable{store=\"a\"} 0"));
+      assertEquals(200, gateway.send("GET", "/health", new byte[0]).status());
+      assertEquals(503, gateway.send("GET", "/ready", new byte[0]).status());
+      assertEquals(503, gateway.query("ASK { ?s ?p ?o }", "", "*/*").status());
+    }
+  }
+
+  private static String metrics(Endpoint gateway) {
+    try {
+      return gateway.send("GET", "/metrics", new byte[0]).text();
+    } catch (UncheckedIOException notListeningYet) {
+      return "";
+    }
+  }
+}
