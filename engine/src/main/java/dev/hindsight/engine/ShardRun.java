@@ -17,7 +17,7 @@ public abstract class ShardRun extends Run implements Terms {
   /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
   public static final int WARMED = 128;
 
-  public static final int MIN_WARMED = Integer.getInteger("hindsight.trial.warm", 3);
+  public static final int MIN_WARMED = 3;
 
   private static final int PROBE_EFFORT = 8;
   private static final int BATCH_ROWS = 4096;

@@ -47,7 +47,7 @@ public final class QueryEngine {
             network,
             endpoints,
             limits,
-            new Replicas(network.self()),
+            new Replicas(network),
             new KeyFilters(network),
             new AtomicLong());
   }

@@ -2,6 +2,7 @@ package dev.hindsight.query;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,15 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
-  private static final int LOYALTY = 12;
+  private static final int LOYALTY = 8;
   private static final int MIRROR_IN_FLIGHT = 64;
   private static final long MIRROR_PENALTY = 1L << 20;
   private static final long SLOW_PENALTY = 1L << 25;
   private static final long SILENT_PENALTY = 1L << 30;
   private static final long FAILED_PENALTY = 1L << 50;
 
-  /** One request in this many goes to each copy in turn, to keep all their speeds known. */
-  private static final int REQUESTS_PER_PROBE = 128;
+  /**
+   * One request in this many goes to each copy in turn, to keep all warm and their speeds known.
+   */
+  private static final int REQUESTS_PER_PROBE = 64;
 
   /** A typical time changes by a factor of e in no less than this, and by little at once. */
   private static final long CREEP_NANOS = 2_500_000_000L;
@@ -156,13 +159,15 @@ final class Replicas {
 
   /** The state of one thread. */
   static final class View {
+    private final Network network;
     private final int preference;
     private final Map<String, Node> nodes = new HashMap<>();
     private @Nullable Copies[] byShard = new Copies[0];
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
-    View(int preference) {
+    View(Network network, int preference) {
+      this.network = network;
       this.preference = preference;
     }
 
@@ -194,7 +199,10 @@ final class Replicas {
           .forEach(
               follower ->
                   (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
-      Collections.rotate(home, preference + shard.id());
+      // Copies on one machine share its cores, so spreading over them only keeps more caches cold.
+      boolean together = home.stream().allMatch(network::sharesMachine);
+      Collections.rotate(
+          home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
       Collections.rotate(mirrors, preference);
       return new Copies(
           Stream.concat(home.stream(), mirrors.stream())
@@ -208,12 +216,9 @@ final class Replicas {
   @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
   private final ThreadLocal<View> views;
 
-  Replicas(String self) {
-    AtomicInteger next = new AtomicInteger(self.hashCode() & 0xFFFF);
-    views =
-        ThreadLocal.withInitial(
-            () ->
-                new View(Boolean.getBoolean("hindsight.trial.pack") ? 0 : next.getAndIncrement()));
+  Replicas(Network network) {
+    AtomicInteger next = new AtomicInteger(network.self().hashCode() & 0xFFFF);
+    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement()));
   }
 
   View view() {

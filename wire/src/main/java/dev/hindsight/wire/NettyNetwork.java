@@ -79,6 +79,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean sharesMachine(String node) {
+    return addresses.get(node) instanceof Address.Unix;
+  }
+
+  @Override
   public String self() {
     return self;
   }

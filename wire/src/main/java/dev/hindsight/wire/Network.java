@@ -24,6 +24,11 @@ public interface Network {
 
   CompletableFuture<byte[]> call(String node, Service service, byte[] request, long timeoutMillis);
 
+  /** Whether a node is known to run on this machine. */
+  default boolean sharesMachine(String node) {
+    return false;
+  }
+
   /** Sends a request that has no reply, and may be lost. */
   void tell(String node, Service service, byte[] request);
 

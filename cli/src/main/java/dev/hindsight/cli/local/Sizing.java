@@ -29,8 +29,8 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     int peers = config.nodesWith(role).size();
     int suited =
         switch (role) {
-          case GATEWAY -> Math.clamp(cores / 2 / peers, 1, 16);
-          case REPLICA -> Math.clamp(cores / peers, cores >= 16 ? 2 : 1, 8);
+          case GATEWAY -> Math.clamp(Math.round(cores * 0.44f / peers), 1, 16);
+          case REPLICA -> Math.clamp(cores / peers, 1, 8);
           case LEDGER, RELAY, PLANNER -> 1;
         };
     return config.settings().loops().getOrDefault(role, suited);
@@ -67,8 +67,16 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
       // Dozens of processes each sizing their thread pools for the whole machine would swamp it.
       options.add("-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, loops(node))));
     }
+    if (System.getProperty("os.name").equals("Linux") && heapsFitInHugePages()) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
     options.addAll(extra);
     return options;
+  }
+
+  /** Huge pages spare each wake-up many TLB misses, but a process then holds more memory. */
+  private boolean heapsFitInHugePages() {
+    return memoryMib / config.nodes().size() >= 512;
   }
 
   /**
