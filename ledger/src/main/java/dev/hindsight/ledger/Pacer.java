@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Tells each reader how long to leave between its rounds, so that all together are bearable. */
 final class Pacer {
@@ -15,6 +16,15 @@ final class Pacer {
   private final Set<Long> readers = new HashSet<>();
   private long censusBeganNanos = System.nanoTime();
   private int readersAtCensus;
+
+  static long newReaderId(boolean relay) {
+    long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    return relay ? ~id : id;
+  }
+
+  static boolean isRelay(long reader) {
+    return reader < 0;
+  }
 
   synchronized long paceNanos(long reader) {
     long nowNanos = System.nanoTime();

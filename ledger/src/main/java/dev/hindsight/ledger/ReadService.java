@@ -37,7 +37,10 @@ final class ReadService {
   private final Machine machine;
   private final Feed feed;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
-  private final Pacer pacer = new Pacer();
+  private final Pacer directPacer = new Pacer();
+
+  /** Counted apart, or gateways that had given up on relays would keep those slow. */
+  private final Pacer relayPacer = new Pacer();
 
   ReadService(Machine machine) {
     this.machine = machine;
@@ -49,7 +52,9 @@ final class ReadService {
    * The reply is a pace, news, and for a reader that is too far behind, a version and its catalog.
    */
   CompletableFuture<byte[]> read(Decoder in) {
-    Encoder reply = new Encoder().number(pacer.paceNanos(in.fixed()));
+    long reader = in.fixed();
+    Pacer pacer = Pacer.isRelay(reader) ? relayPacer : directPacer;
+    Encoder reply = new Encoder().number(pacer.paceNanos(reader));
     long readerVersion = in.signed();
     feed.learn(News.decode(in));
     News news = feed.after(readerVersion);

@@ -17,7 +17,12 @@ public final class Relay {
   private final Snapshots snapshots;
 
   private Relay(Network network, List<String> members) {
-    snapshots = new Snapshots(new Members(network, members), copy, new Relays(network, List.of()));
+    snapshots =
+        new Snapshots(
+            new Members(network, members),
+            copy,
+            new Relays(network, List.of()),
+            Pacer.newReaderId(true));
   }
 
   /** Serves until the network is closed. It sends nothing until it is asked. */

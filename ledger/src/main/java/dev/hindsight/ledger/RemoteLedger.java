@@ -36,7 +36,12 @@ final class RemoteLedger implements LedgerClient {
   RemoteLedger(Network network, List<String> members, List<String> relays) {
     leaderFirst = new Members(network, members);
     quickestFirst = new Members(network, members);
-    snapshots = new Snapshots(new Members(network, members), copy, new Relays(network, relays));
+    snapshots =
+        new Snapshots(
+            new Members(network, members),
+            copy,
+            new Relays(network, relays),
+            Pacer.newReaderId(false));
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ final class Snapshots {
   private final Members members;
   private final CatalogCopy copy;
   private final Relays relays;
-  private final long readerId = ThreadLocalRandom.current().nextLong();
+  private final long readerId;
 
   /** Callers that no round has been begun for yet, by their loop. */
   private Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> waiting = new HashMap<>();
@@ -32,7 +31,8 @@ final class Snapshots {
   private volatile long paceNanos;
   private volatile @Nullable Catalog latest;
 
-  Snapshots(Members members, CatalogCopy copy, Relays relays) {
+  Snapshots(Members members, CatalogCopy copy, Relays relays, long readerId) {
+    this.readerId = readerId;
     this.relays = relays;
     this.members = members;
     this.copy = copy;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -24,9 +26,13 @@ import org.HdrHistogram.Histogram;
  *
  * <p>Arguments: folder, first port, writes a second, snapshots a second, clients, seconds, and
  * optionally a signal (STOP or KILL) and its target (leader or follower), sent every five seconds.
+ * With {@code -Drelays=N} the clients read through so many relay processes.
  */
 final class LedgerLoad {
   private static final List<String> NAMES = List.of("l0", "l1", "l2");
+  private static final List<String> RELAYS =
+      IntStream.range(0, Integer.getInteger("relays", 0)).mapToObj(i -> "r" + i).toList();
+  private static final List<String> NODES = Stream.concat(NAMES.stream(), RELAYS.stream()).toList();
 
   private final Histogram writeMicros = new ConcurrentHistogram(3);
   private final Histogram readMicros = new ConcurrentHistogram(3);
@@ -48,7 +54,11 @@ final class LedgerLoad {
     if (arguments.length == 3) {
       NettyNetwork network = load.network(arguments[2]);
       network.listen(load.address(arguments[2]));
-      LedgerServer.start(Path.of(arguments[0], arguments[2]), NAMES, network, Writes.LAYOUT);
+      if (RELAYS.contains(arguments[2])) {
+        Relay.start(network, NAMES);
+      } else {
+        LedgerServer.start(Path.of(arguments[0], arguments[2]), NAMES, network, Writes.LAYOUT);
+      }
       // Ends with its parent, which holds the other end.
       System.exit(System.in.read());
     }
@@ -59,13 +69,19 @@ final class LedgerLoad {
     }
   }
 
+  private static List<String> relaysOf(int client) {
+    List<String> relays = new ArrayList<>(RELAYS);
+    Collections.rotate(relays, client);
+    return relays;
+  }
+
   private Address address(String name) {
-    return new Address.Tcp("127.0.0.1", port + NAMES.indexOf(name));
+    return new Address.Tcp("127.0.0.1", port + NODES.indexOf(name));
   }
 
   private NettyNetwork network(String name) {
     NettyNetwork network = new NettyNetwork("load", name, 1, null);
-    NAMES.forEach(member -> network.locate(member, address(member)));
+    NODES.forEach(node -> network.locate(node, address(node)));
     return network;
   }
 
@@ -93,7 +109,7 @@ final class LedgerLoad {
 
   private void measure(String[] arguments) throws Exception {
     long began = System.nanoTime();
-    for (String name : NAMES) {
+    for (String name : NODES) {
       launch(name);
     }
     List<NettyNetwork> networks =
@@ -101,7 +117,9 @@ final class LedgerLoad {
             .mapToObj(i -> network("client" + i))
             .toList();
     List<LedgerClient> clients =
-        networks.stream().map(network -> LedgerClient.connect(network, NAMES)).toList();
+        IntStream.range(0, networks.size())
+            .mapToObj(i -> LedgerClient.connect(networks.get(i), NAMES, relaysOf(i)))
+            .toList();
     LedgerClient writer = LedgerClient.connect(network("writer"), NAMES);
     while (writer.snapshot().handle((_, failure) -> failure != null).join()) {
       System.out.println("waiting for the ledger");
@@ -122,7 +140,8 @@ final class LedgerLoad {
     Thread.sleep(Duration.ofSeconds(Long.getLong("warmUpSeconds", 40)));
     writeMicros.reset();
     readMicros.reset();
-    Duration cpuBefore = cpu();
+    Duration membersBefore = cpu(NAMES);
+    Duration relaysBefore = cpu(RELAYS);
     int seconds = Integer.parseInt(arguments[5]);
     Members members = new Members(networks.getFirst(), NAMES);
     for (int left = seconds; left > 0; left -= 5) {
@@ -138,7 +157,9 @@ final class LedgerLoad {
         describe(writeMicros), describe(readMicros), failed, stale);
     if (arguments.length == 6) {
       System.out.printf(
-          "members' cores %.2f%n", cpu().minus(cpuBefore).toMillis() / 1000.0 / seconds);
+          "members' cores %.2f, relays' %.2f%n",
+          cpu(NAMES).minus(membersBefore).toMillis() / 1000.0 / seconds,
+          cpu(RELAYS).minus(relaysBefore).toMillis() / 1000.0 / seconds);
     }
   }
 
@@ -218,8 +239,9 @@ final class LedgerLoad {
             });
   }
 
-  private Duration cpu() {
-    return processes.values().stream()
+  private Duration cpu(List<String> nodes) {
+    return nodes.stream()
+        .map(processes::get)
         .map(process -> process.info().totalCpuDuration().orElse(Duration.ZERO))
         .reduce(Duration.ZERO, Duration::plus);
   }
