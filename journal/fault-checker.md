@@ -51,6 +51,7 @@ was usually none. The fault now begins 100 such writes on that gateway first.
 |---|---|---|
 | In three runs a restarted gateway hung for good, with the replicas in its process | Two threads initialised Jena's classes in opposite orders. Only a start under load shows it. | Jena is loaded on one thread before the gateway listens. |
 | `cluster split` failed one to three queries | They gave up after three tries in 150 ms, while the new shards opened. | They wait for a copy that is getting ready. |
+| In a partition, a write was answered 5.5 s after its deadline | The gateway waited out the ledger's retries, and then those of the abort. | It waits 3 s past the deadline, then says that the outcome is unknown. |
 | Wrong answers for about a second after `rot`, in two runs | Segments were mapped, and reads check nothing until the scrub sees the file change. | Segments are private, checked copies. |
 
 For the last, a checksum on each read was not built: a cached probe takes about 100 ns and touches

@@ -22,12 +22,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What every kind of write shares: its default store, its key, the caller's rights, the commit. */
 public final class Commits {
+  private static final long GRACE_MILLIS = 3_000;
+  private static final long UNDECIDED = -1;
+
   private static final int MAX_KEY_CHARACTERS = 1024;
 
   private final Call call;
@@ -142,13 +146,23 @@ public final class Commits {
     return decide(() -> call.backend().writer().write(allowed));
   }
 
-  /** Starts a commit and waits for its end, deadline or not: only then is its outcome known. */
+  /**
+   * Starts a commit and waits for its end, even a little past the deadline, to know the outcome.
+   */
   long decide(Supplier<CompletableFuture<Long>> commit) {
     Exchange exchange = call.exchange();
     exchange.check();
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     try {
-      long version = Fiber.await(commit.get());
+      long patience = Math.max(0, call.deadline().remainingMillis()) + GRACE_MILLIS;
+      long version =
+          Fiber.await(
+              commit.get().copy().completeOnTimeout(UNDECIDED, patience, TimeUnit.MILLISECONDS));
+      if (version == UNDECIDED) {
+        throw new HindsightException(
+            ErrorCode.WRITE_OUTCOME_UNKNOWN,
+            "the write may or may not be applied: its commit ran past the deadline");
+      }
       exchange.response().header(Call.VERSION, version);
       return version;
     } catch (HindsightException failure) {
