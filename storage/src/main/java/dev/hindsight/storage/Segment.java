@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
@@ -28,6 +29,11 @@ final class Segment implements Layer {
   static final String SUFFIX = ".segment";
 
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** The scrub reads all mapped segments of a process at 20 MB a second. */
+  private static final long SCRUB_NANOS_PER_MAPPED_BYTE = 50;
+
+  private static final AtomicLong MAPPED_BYTES = new AtomicLong();
 
   /** A graph of a segment: its term, its number of rows, and whether it is cleared below. */
   record Graph(int ordinal, long rows, boolean cleared) {}
@@ -49,6 +55,7 @@ final class Segment implements Layer {
   final boolean repeatsTriples;
 
   private final boolean hasClears;
+  private final long mappedBytes;
   private final Arena arena;
   private final AtomicInteger holders = new AtomicInteger(1);
   private volatile FileTime checkedStamp;
@@ -78,6 +85,8 @@ final class Segment implements Layer {
     graphOrdinals = graphs.stream().mapToInt(Graph::ordinal).toArray();
     rowCount = graphs.stream().mapToLong(Graph::rows).sum();
     hasClears = graphs.stream().anyMatch(Graph::cleared);
+    mappedBytes = file.isMapped() ? bytes : 0;
+    MAPPED_BYTES.addAndGet(mappedBytes);
   }
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
@@ -102,6 +111,7 @@ final class Segment implements Layer {
 
   void release() {
     if (holders.decrementAndGet() == 0) {
+      MAPPED_BYTES.addAndGet(-mappedBytes);
       // Unmapping stops every thread briefly, and the last holder may be an event loop.
       Background.THREADS.execute(arena::close);
     }
@@ -116,8 +126,13 @@ final class Segment implements Layer {
     checkedNanos = System.nanoTime();
   }
 
+  /** Damage to a mapped file reaches answers, so those are checked as often as is cheap. */
   boolean isStale() {
-    return System.nanoTime() - checkedNanos > SCRUB_INTERVAL_NANOS;
+    long interval =
+        mappedBytes == 0
+            ? SCRUB_INTERVAL_NANOS
+            : Math.min(SCRUB_INTERVAL_NANOS, MAPPED_BYTES.get() * SCRUB_NANOS_PER_MAPPED_BYTE);
+    return System.nanoTime() - checkedNanos > interval;
   }
 
   boolean wasTouched() throws IOException {

@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  */
 final class SegmentMemory {
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
-  private static final AtomicLong COPIED_BYTES = new AtomicLong();
+  static final AtomicLong COPIED_BYTES = new AtomicLong();
   private static final int CHUNK_BYTES = 1 << 20;
 
   private static final int MADV_HUGEPAGE = 14;

@@ -232,9 +232,9 @@ public final class ShardStore implements AutoCloseable {
   }
 
   /**
-   * Like {@link #verify}, for files that were touched or have not been checked for ten minutes. It
-   * mostly costs one stat a file, so call it every second or so. It also resumes the flushes and
-   * merges that a full disk has put off.
+   * Like {@link #verify}, for files that were touched or are due. It mostly costs one stat a file,
+   * so call it every second or so. It also resumes the flushes and merges that a full disk has put
+   * off.
    */
   public void scrub() {
     maintenance.run(() -> durable.verify(DurableState.Check.DUE));

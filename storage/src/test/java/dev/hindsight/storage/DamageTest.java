@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DamageTest {
@@ -122,6 +123,28 @@ class DamageTest {
       assertEquals(ErrorCode.CORRUPT, store.failure().join().code());
       assertCorrupt(() -> store.view(2));
       assertCorrupt(() -> store.apply(3, Change.NONE));
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aScrubSoonFindsDamageToAMappedFileThatKeptItsTime() throws Exception {
+    Path folder = shard();
+    Path file = biggest(folder);
+    FileTime stamp = Files.getLastModifiedTime(file);
+    long wholeBudget = Runtime.getRuntime().maxMemory();
+    SegmentMemory.COPIED_BYTES.addAndGet(wholeBudget);
+    try (ShardStore store = ShardStore.open(folder)) {
+      flip(file, 500);
+      Files.setLastModifiedTime(file, stamp);
+      assertCorrupt(
+          () -> {
+            while (!Thread.interrupted()) {
+              store.scrub();
+            }
+          });
+    } finally {
+      SegmentMemory.COPIED_BYTES.addAndGet(-wholeBudget);
     }
   }
 
