@@ -19,6 +19,11 @@ public record ReadSet(long version, List<Entry> entries) {
   /** Stands for every term. A term that really has this hash only widens its entry. */
   public static final long ANY = 0;
 
+  /**
+   * A read of which graphs there are, which only a new graph changes. No pattern has its hashes.
+   */
+  public static final Entry GRAPH_NAMES = new Entry(1, 1, 1);
+
   /** The triples that match three {@code Term.hash} values, each of which may be {@link #ANY}. */
   public record Entry(long predicate, long subject, long object) {
     /** Null stands for any term. */

@@ -267,11 +267,14 @@ public final class BulkLoad {
    * {@link Writer#write}, and cleans up either way.
    */
   public CompletableFuture<Long> commit() {
-    return commit(Integer.MAX_VALUE);
+    return commit(rest.idempotencyKey(), Integer.MAX_VALUE);
   }
 
-  /** Like {@link #commit()}, but stops waiting for replicas once so much time has passed. */
-  public CompletableFuture<Long> commit(long limitMillis) {
+  /**
+   * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The key
+   * replaces the one that the load began with, so that it can cover the content.
+   */
+  public CompletableFuture<Long> commit(String idempotencyKey, long limitMillis) {
     long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
     uploads.insistUntil(endMillis);
     if (!ending.compareAndSet(false, true)) {
@@ -287,7 +290,7 @@ public final class BulkLoad {
         .thenCompose(
             addition ->
                 committer.commit(
-                    rest,
+                    rest.withIdempotencyKey(idempotencyKey),
                     addition,
                     Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis())))
         .whenComplete(

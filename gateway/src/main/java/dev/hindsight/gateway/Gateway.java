@@ -32,7 +32,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
@@ -55,7 +54,7 @@ public final class Gateway implements AutoCloseable {
               .stackSize(PARSER_STACK_BYTES)
               .daemon()
               .factory());
-  private final Readiness readiness;
+
   private final Writer writer;
   private final Learner learner;
   private final HttpServer server;
@@ -72,7 +71,7 @@ public final class Gateway implements AutoCloseable {
     QueryEngine engine = new QueryEngine(network, new RemoteEndpoints(fetcher, workers));
 
     Admission admission = new Admission(network.loops());
-    readiness = new Readiness(network, ledger);
+    Readiness readiness = new Readiness(network, ledger);
     writer = new Writer(network, ledger, settings.scratch());
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
@@ -80,6 +79,7 @@ public final class Gateway implements AutoCloseable {
     Backend backend =
         new Backend(
             ledger,
+            readiness::confirmBlank,
             results,
             learner::predictedMicros,
             writer,
@@ -178,11 +178,6 @@ public final class Gateway implements AutoCloseable {
 
   public int port() {
     return server.port();
-  }
-
-  /** Asks the ledger and every shard whether they can answer, as {@code /ready} does. */
-  public CompletableFuture<Boolean> ready() {
-    return readiness.isReady();
   }
 
   @Override

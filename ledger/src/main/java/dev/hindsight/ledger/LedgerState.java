@@ -152,7 +152,7 @@ public final class LedgerState {
     if (next.graphs().size() > Math.max(MAX_GRAPHS, catalog.graphs().size())) {
       return abort(record.id(), invalid("a cluster has at most " + MAX_GRAPHS + " graphs"));
     }
-    catalog = next;
+    advanceTo(next);
     long version = catalog.version();
     List<Long> previous = new ArrayList<>();
     for (int i = 0; i < record.shards().length; i++) {
@@ -222,10 +222,17 @@ public final class LedgerState {
                 "too few of " + moved.voters() + " hold all of " + describe(old) + " yet"));
       }
     }
-    catalog = next;
+    advanceTo(next);
     followLayout();
     settled.committed(id, "", catalog.version());
     return new Outcome.Committed(catalog.version(), List.of());
+  }
+
+  private void advanceTo(Catalog next) {
+    if (next.graphs().size() > catalog.graphs().size()) {
+      recent.addGraph(next.version());
+    }
+    catalog = next;
   }
 
   private void followLayout() {

@@ -19,6 +19,9 @@ final class RecentWrites {
 
   private static final int PREDICATE_BUCKETS = 4096;
 
+  /** No predicate has this bucket. */
+  private static final int GRAPH_NAMES_BUCKET = 0;
+
   /** Kept encoded: as objects, each record is twenty things for the collector to copy. */
   private record Written(long version, byte[] record, int weight) {}
 
@@ -47,11 +50,20 @@ final class RecentWrites {
     everythingChanged = version;
   }
 
+  void addGraph(long version) {
+    changedByPredicate[GRAPH_NAMES_BUCKET] = version;
+  }
+
   boolean changed(ReadSet reads) {
+    if (changedByPredicate[GRAPH_NAMES_BUCKET] > reads.version()
+        && reads.entries().contains(ReadSet.GRAPH_NAMES)) {
+      return true;
+    }
     if (everythingChanged > reads.version()) {
       return !reads.entries().isEmpty();
     }
     if (reads.entries().stream()
+        .filter(entry -> !entry.equals(ReadSet.GRAPH_NAMES))
         .allMatch(
             entry ->
                 entry.predicate() != ReadSet.ANY
@@ -80,7 +92,7 @@ final class RecentWrites {
   }
 
   private static int bucket(long predicateHash) {
-    return (int) predicateHash & (PREDICATE_BUCKETS - 1);
+    return Math.max(GRAPH_NAMES_BUCKET + 1, (int) predicateHash & (PREDICATE_BUCKETS - 1));
   }
 
   void encode(Encoder out) {

@@ -165,7 +165,7 @@ class WritesTest {
     cluster.stop("b");
 
     HindsightException failure =
-        assertThrows(HindsightException.class, () -> Fiber.await(load.commit(100)));
+        assertThrows(HindsightException.class, () -> Fiber.await(load.commit("", 100)));
 
     assertEquals(ErrorCode.WRITE_NOT_APPLIED, failure.code());
     assertTrue(failure.getMessage().contains("store right"), failure.getMessage());

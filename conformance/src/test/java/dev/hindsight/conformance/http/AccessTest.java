@@ -190,4 +190,33 @@ class AccessTest extends OnSmallCluster {
     assertEquals("400 QUERY_SYNTAX", error.problem());
     assertEquals(LAB, error.header("Access-Control-Allow-Origin"));
   }
+
+  @Test
+  void anotherAdministratorCanRevokeTheRootToken() {
+    Client here = cluster.gateway("leaked", List.of(), List.of()).token("leaked");
+    Client there = cluster.gateway("leaked", List.of(), List.of());
+    assertEquals("409 CONFLICT", here.send("DELETE", "/tokens/root").problem());
+    String ofOneStore =
+        create(here, "{'name': 'of-a', 'admin': ['a']}").ok().json().get("token").asText();
+    assertEquals("403 FORBIDDEN", there.token(ofOneStore).send("DELETE", "/tokens/root").problem());
+    Client heir =
+        there.token(
+            create(here, "{'name': 'heir', 'admin': ['*']}").ok().json().get("token").asText());
+    heir.send("DELETE", "/tokens/root").ok();
+    for (String target :
+        List.of(
+            "/metrics",
+            "/tokens",
+            "/stores",
+            "/shapes",
+            "/queries",
+            "/data",
+            "/sparql?query=ASK%7B%7D")) {
+      assertEquals("401 UNAUTHENTICATED", here.get(target).problem(), target);
+    }
+    assertEquals("401 UNAUTHENTICATED", here.update("INSERT DATA { <urn:s> <urn:p> 1 }").problem());
+    heir.send("DELETE", "/tokens/of-a").ok();
+    // A gateway that is configured with a new root token takes that one.
+    root.send("DELETE", "/tokens/heir").ok();
+  }
 }

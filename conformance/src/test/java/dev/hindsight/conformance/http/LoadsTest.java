@@ -145,4 +145,43 @@ class LoadsTest extends OnSmallCluster {
     allowing.update(load).ok();
     assertEquals(4, client.quads().size());
   }
+
+  @Test
+  void aKeyThatComesWithOtherContentIsRefused() {
+    for (int triples : new int[] {3, 5000}) {
+      String file = numbered(triples);
+      String other = file.substring(0, file.length() - "0\" .\n".length()) + "x\" .\n";
+      Client keyed = client.with("Idempotency-Key", "plain " + triples);
+      String version = post(keyed, file).ok().header("Hindsight-Version");
+      assertEquals(version, post(keyed, file).ok().header("Hindsight-Version"));
+      assertEquals("400 BAD_REQUEST", post(keyed, other).problem());
+
+      keyed = client.with("Idempotency-Key", "parts " + triples);
+      version = postPart(keyed, "one", file).ok().header("Hindsight-Version");
+      assertEquals(version, postPart(keyed, "another", file).ok().header("Hindsight-Version"));
+      assertEquals("400 BAD_REQUEST", postPart(keyed, "one", other).problem());
+      assertEquals(triples, client.quads().size());
+    }
+  }
+
+  @Test
+  void aRepeatedPostNamesTheGraphThatTheFirstMade() {
+    Client keyed = client.with("Idempotency-Key", "new graph");
+    String first = keyed.send("POST", "/data", "text/turtle", numbered(1)).ok().header("Location");
+    assertEquals(
+        first, keyed.send("POST", "/data", "text/turtle", numbered(1)).ok().header("Location"));
+  }
+
+  private static Client.Reply post(Client caller, String triples) {
+    return caller.send("POST", "/load", "application/n-triples", triples);
+  }
+
+  private static Client.Reply postPart(Client caller, String boundary, String triples) {
+    return caller.send(
+        "POST",
+        "/load",
+        "multipart/form-data; boundary=" + boundary,
+        "--%s\r\nContent-Type: application/n-triples\r\n\r\n%s\r\n--%s--\r\n"
+            .formatted(boundary, triples, boundary));
+  }
 }

@@ -148,6 +148,7 @@ class QueriesTest extends OnSmallCluster {
           assertEquals(
               "503 WRITE_NOT_APPLIED", client.update("CLEAR GRAPH <urn:store:b>").problem());
           assertTrue(client.get("/ready").body().contains("store b is unreachable"));
+          client.get("/ready?stores=any").ok();
           assertTrue(
               client.get("/metrics").body().contains("hindsight_store_readable{store=\"b\"} 0"));
           client.get("/health").ok();

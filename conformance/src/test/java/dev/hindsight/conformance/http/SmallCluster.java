@@ -32,6 +32,11 @@ final class SmallCluster implements AutoCloseable {
   private final Path folder;
 
   SmallCluster(Path folder) {
+    this(folder, List.of("a", "b"));
+  }
+
+  /** Starts the replicas of these stores only. */
+  SmallCluster(Path folder, List<String> running) {
     this.folder = folder;
     Layout layout = Layout.EMPTY;
     for (String store : List.of("a", "b")) {
@@ -41,7 +46,7 @@ final class SmallCluster implements AutoCloseable {
     Network hub = networks.start("hub");
     keep(LedgerServer.start(folder.resolve("ledger"), HUB, hub, layout)).ready().join();
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub));
-    for (String store : List.of("a", "b")) {
+    for (String store : running) {
       NettyNetwork network = networks.start(store);
       ReplicaServer replica =
           keep(
@@ -54,6 +59,12 @@ final class SmallCluster implements AutoCloseable {
 
   /** Starts a gateway, and returns once it is ready. */
   Client gateway(String rootToken, List<String> origins, List<String> addresses) {
+    Client client = unreadyGateway(rootToken, origins, addresses);
+    await(() -> client.get("/ready").status() == 200);
+    return client;
+  }
+
+  Client unreadyGateway(String rootToken, List<String> origins, List<String> addresses) {
     String name = "gateway-" + parts.size();
     NettyNetwork network = networks.start(name, 2);
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
@@ -63,7 +74,7 @@ final class SmallCluster implements AutoCloseable {
         keep(
             Gateway.start(
                 settings, network, keep(LedgerClient.connect(network, HUB)), HUB, List.of(name)));
-    await(() -> gateway.ready().join());
+
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());
   }
 

@@ -3,8 +3,12 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -145,5 +149,42 @@ class UpdatesTest extends OnSmallCluster {
             .body()
             .contains("16 MiB"));
     assertEquals("405 METHOD_NOT_ALLOWED", client.get("/sparql?update=CLEAR+ALL").problem());
+  }
+
+  @Test
+  void clearAllGetsThroughSteadyWritesAndNeverSplitsOne() throws Exception {
+    AtomicBoolean done = new AtomicBoolean();
+    AtomicInteger next = new AtomicInteger();
+    try (var threads = Executors.newFixedThreadPool(8)) {
+      List<Future<?>> writers = new ArrayList<>();
+      for (int thread = 0; thread < 8; thread++) {
+        writers.add(
+            threads.submit(
+                () -> {
+                  while (!done.get()) {
+                    int n = next.incrementAndGet();
+                    client
+                        .update(
+                            "INSERT DATA { <urn:s> <urn:one> %d GRAPH <urn:g%d> { <urn:s> <urn:two> %d } }"
+                                .formatted(n, n / 200, n))
+                        .ok();
+                  }
+                }));
+      }
+      try {
+        for (int round = 1; round <= 20; round++) {
+          int goal = next.get() + 30;
+          SmallCluster.await(() -> next.get() > goal || writers.stream().anyMatch(Future::isDone));
+          client.update("DROP ALL").ok();
+          assertEquals(
+              List.of(), client.rows("SELECT ?n { ?s ?p ?n } GROUP BY ?n HAVING(COUNT(*) != 2)"));
+        }
+      } finally {
+        done.set(true);
+      }
+      for (Future<?> writer : writers) {
+        writer.get();
+      }
+    }
   }
 }

@@ -19,9 +19,12 @@ public final class Secrets {
 
   /** SHA-256, in hexadecimal. */
   public static String hash(String text) {
+    return HexFormat.of().formatHex(newDigest().digest(text.getBytes(UTF_8)));
+  }
+
+  public static MessageDigest newDigest() {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }

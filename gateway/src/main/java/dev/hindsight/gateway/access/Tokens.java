@@ -31,6 +31,7 @@ public final class Tokens {
   public static final String ANONYMOUS = "";
 
   private static final String KEY_PREFIX = "token/v1/";
+  private static final String REVOKED_ROOT_PREFIX = "revoked-root/v1/";
   private static final int MAX_TOKENS = 10_000;
 
   private final LedgerClient ledger;
@@ -73,6 +74,13 @@ public final class Tokens {
                 && MessageDigest.isEqual(identity.getBytes(UTF_8), rootHash.getBytes(UTF_8)))
         ? root
         : null;
+  }
+
+  /** Refuses the root token if it has been revoked. */
+  public void checkRoot(@Nullable Catalog catalog) {
+    if (catalog != null && catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash)) {
+      throw unauthenticated("the root token was revoked");
+    }
   }
 
   public boolean isIssued(String identity, @Nullable Catalog catalog) {
@@ -121,6 +129,16 @@ public final class Tokens {
 
   /** Removes a token. It waits. */
   public void revoke(Rights caller, Catalog catalog, String name) {
+    if (name.equals(root.name()) && rootHash != null) {
+      caller.requireAdmin();
+      if (caller.name().equals(name)) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "revoke the root token with another that has admin on '*', so that one is left");
+      }
+      set(REVOKED_ROOT_PREFIX + rootHash, "revoked");
+      return;
+    }
     Map<String, Grant> named = administered(caller, catalog);
     named.values().removeIf(grant -> !grant.name().equals(name));
     if (named.isEmpty()) {

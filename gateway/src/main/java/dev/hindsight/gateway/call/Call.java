@@ -91,7 +91,22 @@ public final class Call implements AutoCloseable {
 
   /** The caller's rights as of this call's snapshot. */
   public Rights rights() {
-    return fixedRights != null ? fixedRights : backend.tokens().rights(identity, catalog());
+    if (fixedRights == null) {
+      return backend.tokens().rights(identity, catalog());
+    }
+    if (!identity.equals(Tokens.ANONYMOUS)) {
+      backend.tokens().checkRoot(catalog());
+    }
+    return fixedRights;
+  }
+
+  /** For monitoring, which the root token can do while the ledger is down. */
+  public Rights lastKnownRights() {
+    if (fixedRights == null) {
+      return rights();
+    }
+    backend.tokens().checkRoot(backend.ledger().latest());
+    return fixedRights;
   }
 
   /** This call's snapshot, taken when first asked for. */
@@ -100,7 +115,8 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
-    catalog = exchange.await(backend.ledger().snapshot());
+    Catalog fresh = exchange.await(backend.ledger().snapshot());
+    catalog = fresh.isBlank() ? backend.confirmBlank().apply(fresh) : fresh;
     return catalog;
   }
 

@@ -23,7 +23,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +156,7 @@ final class GraphRoutes {
     if (graph == null && (syntax == Syntax.N_QUADS || syntax == Syntax.TRIG)) {
       graph = commits.store().graph();
     } else if (graph == null) {
-      graph = TermRules.iri(exchange.origin() + "/data/" + UUID.randomUUID());
+      graph = TermRules.iri(exchange.origin() + "/data/" + commits.newName());
       exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
     }
     int status = exists(call, graph) ? 200 : 201;

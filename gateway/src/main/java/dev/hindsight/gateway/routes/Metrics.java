@@ -78,11 +78,13 @@ public final class Metrics {
   void serve(Call call) {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
-    call.rights().require(call.rights().read() == Rights.ALL, "read every store");
+    Readiness.Survey survey = Fiber.await(readiness.survey());
+    Rights rights = call.lastKnownRights();
+    rights.require(rights.read() == Rights.ALL, "read every store");
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register(failures);
     registry.register(durations);
-    addCluster(registry, Fiber.await(readiness.survey()));
+    addCluster(registry, survey);
     addLanes(registry, "running", Lane::running);
     addLanes(registry, "waiting", Lane::waiting);
     gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")

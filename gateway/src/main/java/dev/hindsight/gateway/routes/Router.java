@@ -98,8 +98,10 @@ public final class Router implements Consumer<Exchange> {
   /** Anyone may ask, but only a caller who may read every store is told what is wrong. */
   private void ready(Exchange exchange) {
     exchange.allow("GET", "HEAD");
-    String problem = Fiber.await(readiness.survey()).problem();
-    if (problem != null) {
+    Readiness.Survey survey = Fiber.await(readiness.survey());
+    String problem = survey.problem();
+    if (problem != null
+        && !(exchange.parameters().chooses("stores", "all", "any") && survey.servesAny())) {
       throw new HindsightException(
           ErrorCode.NOT_READY, readsEverything(exchange) ? problem : "not ready");
     }
@@ -108,7 +110,7 @@ public final class Router implements Consumer<Exchange> {
 
   private boolean readsEverything(Exchange exchange) {
     try (Call call = new Call(backend, exchange)) {
-      return call.rights().read() == Rights.ALL;
+      return call.lastKnownRights().read() == Rights.ALL;
     } catch (HindsightException _) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -17,10 +18,10 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -36,7 +37,7 @@ public final class Commits {
 
   private final Call call;
   private final Store store;
-  private final String key;
+  private String key;
 
   /**
    * Refuses a caller who may not write at all.
@@ -49,24 +50,22 @@ public final class Commits {
     String named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
     // A store's id and name never change, so any catalog that has the store will do.
-    boolean usable = known != null && (named == null || known.layout().store(named) != null);
+    // A blank one must be confirmed, or a write to an empty shard would hide a lost ledger.
+    boolean usable =
+        known != null && !known.isBlank() && (named == null || known.layout().store(named) != null);
     Layout layout = (usable ? requireNonNull(known) : call.catalog()).layout();
     store = named == null ? layout.store(0) : call.rights().writableStore(layout, named);
     key = idempotencyKey(call, content);
   }
 
-  /** Describes a request whose body is a stream, as well as can be done before reading it. */
+  /** Describes a request whose body is a stream. {@link #fingerprint} adds the body. */
   public static String outlineOf(Exchange exchange) {
-    return List.of(
-            exchange.method(),
-            exchange.path(),
-            exchange.parameters().all("store"),
-            exchange.parameters().all("graph"),
-            exchange.parameters().all("delete"),
-            exchange.mediaType().startsWith("multipart/")
-                ? ""
-                : exchange.headerList(HttpHeaderNames.CONTENT_LENGTH))
-        .toString();
+    return exchange.method()
+        + " "
+        + exchange.path()
+        + Stream.of("store", "graph", "default", "delete", "base", "skip-bad", "keep-labels")
+            .map(exchange.parameters()::all)
+            .toList();
   }
 
   private static String idempotencyKey(Call call, Supplier<String> content) {
@@ -81,6 +80,20 @@ public final class Commits {
     return Secrets.hash(call.identity() + " " + given).substring(0, 32)
         + " "
         + Secrets.hash(content.get()).substring(0, 16);
+  }
+
+  boolean hasKey() {
+    return !key.isEmpty();
+  }
+
+  /** Makes a digest of the body part of what a repeat of this request must match. */
+  void fingerprint(byte[] digest) {
+    key += HexFormat.of().formatHex(digest, 0, Long.BYTES);
+  }
+
+  /** A name for something that the request makes. A repeat with the same key gets the same one. */
+  public UUID newName() {
+    return hasKey() ? UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) : UUID.randomUUID();
   }
 
   /** Where triples with no graph go, and the home of new graphs. */
@@ -106,6 +119,10 @@ public final class Commits {
       }
       throw failure;
     }
+  }
+
+  String key() {
+    return key;
   }
 
   Write prepare(Write write) {

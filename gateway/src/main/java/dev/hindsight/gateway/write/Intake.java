@@ -10,6 +10,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.wire.Fiber;
@@ -83,14 +84,14 @@ final class Intake {
 
   /** Commits, in the request's fiber, and returns the version. */
   long commit() {
-    if (rights.write() != Rights.ALL) {
+    if (!call.identity().equals(Tokens.ANONYMOUS)) {
       // The token may have been revoked, or a new graph given a home, while the files came.
       call.renewCatalog();
     }
     if (bulk != null) {
       commits.authorize(rest, checkedGraphs::stream);
       BulkLoad load = bulk;
-      return commits.decide(() -> load.commit(call.deadline().remainingMillis()));
+      return commits.decide(() -> load.commit(commits.key(), call.deadline().remainingMillis()));
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(

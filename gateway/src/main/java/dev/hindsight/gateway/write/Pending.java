@@ -63,6 +63,10 @@ final class Pending implements Transaction, AutoCloseable {
             : ReadSet.Entry.of(null, reads.size() < 2 * MAX_READS ? predicate : null, null));
   }
 
+  void readGraphNames() {
+    reads.add(ReadSet.GRAPH_NAMES);
+  }
+
   boolean hasRead() {
     return !reads.isEmpty();
   }

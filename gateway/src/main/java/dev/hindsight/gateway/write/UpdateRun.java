@@ -223,7 +223,7 @@ final class UpdateRun {
       return Set.of(graphOf(target));
     }
     // A write that makes a new graph meanwhile must not survive in part.
-    pending.read(null, null, null);
+    pending.readGraphNames();
     Rights rights = call.rights();
     Set<Term> graphs = new LinkedHashSet<>();
     call.catalog()

@@ -1,9 +1,12 @@
 package dev.hindsight.gateway.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Secrets;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
@@ -17,6 +20,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +55,11 @@ public final class Upload {
   private final boolean keepsLabels;
   private final List<String> rejects = new ArrayList<>();
 
-  private Upload(Call call, Intake intake, @Nullable String usualBase) {
+  /** Of every file's syntax and bytes, if the request has an idempotency key. */
+  private final @Nullable MessageDigest content;
+
+  private Upload(Call call, Intake intake, @Nullable String usualBase, boolean keyed) {
+    content = keyed ? Secrets.newDigest() : null;
     this.call = call;
     this.intake = intake;
     format = call.parameters().one("format");
@@ -83,7 +93,7 @@ public final class Upload {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }
     Intake intake = new Intake(call, commits, rest, graph, deleting, THREADS);
-    Upload upload = new Upload(call, intake, base);
+    Upload upload = new Upload(call, intake, base, commits.hasKey());
     String name = Objects.requireNonNullElse(call.parameters().one("name"), "the upload");
     String type = exchange.mediaType();
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
@@ -101,11 +111,18 @@ public final class Upload {
                 intake.close();
               },
               call.backend().workers()));
+      if (upload.content != null) {
+        commits.fingerprint(upload.content.digest());
+      }
       return Json.object(
-          "version", intake.commit(),
-          "triples", intake.count(),
-          "skipped", upload.rejects.size(),
-          "rejects", upload.rejects);
+          "version",
+          intake.commit(),
+          "triples",
+          intake.count(),
+          "skipped",
+          upload.rejects.size(),
+          "rejects",
+          upload.rejects);
     } finally {
       intake.abort();
     }
@@ -140,6 +157,29 @@ public final class Upload {
   }
 
   private void read(InputStream file, String name, Syntax syntax) {
+    if (content == null) {
+      parse(file, name, syntax);
+      return;
+    }
+    MessageDigest digest = Secrets.newDigest();
+    InputStream digested =
+        new DigestInputStream(file, digest) {
+          @Override
+          public void close() {
+            // A parser may stop, and close its input, before the end.
+          }
+        };
+    parse(digested, name, syntax);
+    try {
+      digested.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException broken) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, name + " breaks off: " + broken.getMessage());
+    }
+    content.update(digest.digest(syntax.mediaType().getBytes(UTF_8)));
+  }
+
+  private void parse(InputStream file, String name, Syntax syntax) {
     readerFor(call)
         .read(
             file,
