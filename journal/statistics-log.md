@@ -25,7 +25,7 @@ ways and gets one result.
 So a gateway sends each batch to all three copies, and counts it as logged at the first fsync. The
 price: if that one planner loses its disk while the other two are down, the batch is gone. Samples can
 be learned again, and a decision is appended again each time its lease is renewed, so even a log that has
-been wiped on all planners holds every plan in use within half a minute.
+been wiped on all planners holds every plan in use within half a minute of its next query.
 
 Copies are not byte-equal. Repair takes the union of decisions, and the statistics of whichever copy has
 seen over 10% more runs of a shape. Adding two copies' sums would count most runs twice.
@@ -33,14 +33,14 @@ seen over 10% more runs of a shape. Adding two copies' sums would count most run
 ## Folding
 
 Each event loop adds its runs into one fold per plan, behind a lock that only the learning thread ever
-contends for, once a second. Trials, failures, outliers, and the first twelve runs of a plan or of a
-class that has been quiet for 10 s travel whole, four times a second and ahead of the folds. Every queue
-is bounded and counts what it drops: `produced = logged + shed + waiting`, but for the last second's folds.
+contends for. Folds are taken every two seconds. Trials, failures, outliers, and the first twelve runs of a plan or of a
+class that has been quiet for 10 s travel whole, twice a second and ahead of the folds. Every queue
+is bounded and counts what it drops: `produced = logged + shed + waiting`, but for the last two seconds' folds.
 
 ## Measured
 
 One client and three planners in one JVM on 6 shared cores, real sockets and fsync, 1,500 classes with six
-steps each. To find the limit, every run was sent whole; folded, this traffic is 1,500 samples a second
+steps each. To find the limit, every run was sent whole; folded, this traffic is 750 samples a second
 for each event loop, at any rate of queries.
 
 | Offered, runs/s | Logged, runs/s | Shed in 5 s | Logged + shed = offered |

@@ -1,0 +1,91 @@
+# The predictor
+
+All figures come from a 32-core virtual machine that other jobs held at a load of 35 to 130. So they are
+mostly of *work* (counted, in µs) and of CPU time; throughput there moves by half from one minute to the
+next. Hostile has 1 million edges, the stand-in 2 million, and biomed 2.9 million, each on 3 nodes. Seed 1
+was for tuning and seed 2 for the figures. Work and regret were taken by driving one `Learner` directly
+against such a cluster, and CPU and throughput by `hindsight bench gain`.
+
+## The design
+
+The planner takes a hook for each step's fan-out, so the model predicts only that, as a ratio to the
+catalog's estimate. It goes by the nearest evidence: the step itself, like steps of the class, and then like
+steps of all shapes, where each class has one vote. The model only proposes. A trial decides.
+
+**Gateways search and decide; planners pool and remember.** The first sketch had planners enumerate plans.
+But a gateway already holds the shape, the catalog and recent constants, and must run the trials anyway. So
+constants never leave it, no decision waits for the log, and learning goes on with every planner dead.
+
+**The incumbent rarely runs in a trial.** Work does not depend on the moment, so a user's run is its half of
+the pair. A losing challenger costs about two runs.
+
+## Two models on the same history
+
+After 30 s of traffic, both were trained on the same recorded fan-outs. Each then planned 200 queries of unseen
+shapes and 500 of recurring ones, with no trials, and the plans were run. The trees (XGBoost 2.1.4, 200 of depth 8,
+on the predicates of a step, of its neighbours and of all before it) are in commit 4b81c6b.
+
+| Mean work (plans over 1.5 times the baseline's) | Catalog alone | Pooled ratios | Boosted trees |
+|---|---|---|---|
+| Hostile, unseen | 3,547 | **1,064** (0) | 4,637 (16) |
+| Hostile, recurring | 2,502 | **711** (0) | 1,380 (27) |
+| Stand-in, unseen | 318 | **312** (0) | 707 (5) |
+| Stand-in, recurring | 260 | **254** (3) | 280 (30) |
+| Training | | 5 ms | 2 s |
+| Planning one query | 0.3 to 0.6 ms | 0.5 to 0.9 ms | 41 to 94 ms |
+
+On seed 1 the trees were level on unseen hostile shapes (1,204 against 1,258), so they can generalise. But
+the planner asks about steps that no sane plan has run, and seeks out whichever of them the trees
+underrate. Until whole scans were exempted, they picked plans of 39,619. Ratios fall back on the catalog there.
+
+## Results
+
+| | Hostile | Stand-in | Biomed |
+|---|---|---|---|
+| Rate while learning, queries/s | 600 | 1,000 | 300 |
+| Work of a query: baseline, learned | 3,837, 628 | 322, 276 | 1,259, 754 |
+| Regret of the baseline | 4.5 | 1.06 to 1.08 | 1.78 |
+| Regret after 30 s of that traffic | 1.07 | 1.05 | 1.04 |
+| Regret after 120 s | 1.04 | 1.02 | not run |
+| Share of queries that the search covered | 57% | 38% | 53% |
+| Runs within their 95% interval | 98% | 97% | 97% |
+| CPU of a query over HTTP, baseline over learned | 4.1, 3.6, 4.1 | 1.02 (mean of 11) | 1.6, 1.5, 1.3 |
+| Throughput, learned over baseline | 2.3, 2.9, 4.3 | 1.15 (0.79 to 1.60) | 1.5, 1.7, 1.1 |
+
+The baseline's work is a mean over the last 1,500 to 3,000 queries, so on the stand-in part of the gap is
+sampling; its regret is the fairer figure. The hostile run fell behind, and took 43 s over the first 30 s of
+traffic. Worse runs: hostile with 45 s to learn instead of 75 gave 1.8, 2.9 and 3.2, and three rounds of the stand-in gave
+0.66 to 0.84, at 1 to 6% more CPU. Seed 1 of hostile gave 4.2, 4.4 and 2.8. Throughput needs a quiet machine.
+
+A gain of 10 is out of reach on this workload: the best plans that the search finds have only 4.5 times less work
+than the baseline's. The search shares the model, beside its random plans, so regret is a lower bound.
+
+Choosing a plan takes 0.3 to 0.8 µs in a warm loop. In a profile of the stand-in at 2,000 queries/s, the learning code on
+all nodes took 2.4% of the CPU, of which 0.6 points are look-ups that the baseline makes too. That leaves out
+the replicas' part of trials. It was 4.8% before classes were found without shared caches and the log was sent half as often.
+
+## A bulk load
+
+Only the shapes that the load flips, at 150 queries/s. Without the defence, gateways ignore the statistics epoch and runs have no budget.
+
+| | Work 2-4 s after the load | 22-30 s after | Regret then | Regret 30 s after the delete | Slowest query |
+|---|---|---|---|---|---|
+| As built | 3,814 | 1,767 | 1.30 | 1.01 | 346 ms |
+| No defence | 2,127 | 1,829 | 1.82 | 1.25 | 125 ms |
+| Keep the learned plan, on half its budget | 2,280 | 2,203 | 2.11 | 1.34 | 367 ms |
+
+The defence ends better and starts worse. On seed 1 it had the right plans from the first query (1,563, and 1,633 at the
+end). On seed 2 the cost model, which knows nothing of key filters, overpriced the old plans up to a hundredfold and
+left them for baselines. The third row tried to mend that, together with a smaller budget for trials. It recovered
+more slowly and was dropped. Teaching the cost model about key filters is the real mend.
+
+## Wrong guesses
+
+- **A 95% bound after every pair is not a 95% test.** An equal plan won 12% of simulated contests, because one heavy query
+  outweighs the rest and so shows no spread. A floor on the noise gave 7%, and 97.5% quantiles under 5%.
+- **True fan-outs are not enough.** With them the model still priced some plans at 4 to 12 times their work, again for key
+  filters. So trials also take plans one edit away that the model thinks up to twice as dear.
+- **A flat 2% for trials is wrong both ways.** Hostile ran dry after 5 s, at a regret of 1.40, while the stand-in spent it on
+  nothing. It is now 1%, plus a share of what learning has saved, plus a reward for each win.
+- **Re-planning mid-run matters less than expected.** It touched under one query in a thousand on the generated workloads,
+  where the baseline's pessimism makes budgets generous. On biomed it was six in a thousand at first.
