@@ -41,6 +41,7 @@ final class GroupOperator implements Operator {
           for (Accumulator accumulator : accumulators) {
             bytes += accumulator.bytesUsed();
           }
+          run.spend(batch.size());
           run.reserve(bytes - reserved[0]);
           reserved[0] = bytes;
           return true;

@@ -3,6 +3,7 @@ package dev.hindsight.engine;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.TermOrder;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.List;
 /** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
 final class OrderOperator implements Operator {
   private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
+
+  /** Ranking a row costs about as much as hashing this many. */
+  private static final int EFFORT_TO_RANK = 8;
 
   private final Operator source;
   private final List<Algebra.SortKey> keys;
@@ -46,7 +50,7 @@ final class OrderOperator implements Operator {
         });
     boolean wanted = true;
     if (!held.isEmpty()) {
-      Batch all = Buffer.concatenate(held);
+      Batch all = Fiber.inOneGo(rows[0] / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
       int[] order = sort(run, all);
       int count = (int) Math.min(needed, all.size());
       for (int first = 0; wanted && first < count; first += run.batchRows()) {
@@ -79,15 +83,13 @@ final class OrderOperator implements Operator {
     }
     run.passed(4L * count);
     int[] values = new int[count];
-    Arrays.setAll(values, i -> evaluators.get(key).value(run, all.columns(), order[from + i]));
-    int[] ranks = TermOrder.ranks(run.terms(), values, count);
-    long sign = keys.get(key).descending() ? -1 : 1;
-    long[] ranked = new long[count];
-    Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
-    Arrays.sort(ranked);
     for (int i = 0; i < count; i++) {
-      order[from + i] = (int) ranked[i];
+      values[i] = evaluators.get(key).value(run, all.columns(), order[from + i]);
+      run.spend(1);
     }
+    long sign = keys.get(key).descending() ? -1 : 1;
+    long[] ranked =
+        Fiber.inOneGo((long) EFFORT_TO_RANK * count, () -> rank(run, values, sign, order, from));
     int start = 0;
     for (int end = 1; end <= count && from + start < needed; end++) {
       if (end == count || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
@@ -95,5 +97,17 @@ final class OrderOperator implements Operator {
         start = end;
       }
     }
+  }
+
+  /** Orders some rows by their values, and returns each with its rank in the upper half. */
+  private static long[] rank(Run run, int[] values, long sign, int[] order, int from) {
+    int[] ranks = TermOrder.ranks(run.terms(), values, values.length);
+    long[] ranked = new long[values.length];
+    Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
+    Arrays.sort(ranked);
+    for (int i = 0; i < ranked.length; i++) {
+      order[from + i] = (int) ranked[i];
+    }
+    return ranked;
   }
 }

@@ -59,7 +59,7 @@ public final class Table {
         hashed[hashedCount++] = i;
       }
     }
-    Index by = indexOn(Arrays.copyOf(hashed, hashedCount));
+    Index by = indexOn(run, Arrays.copyOf(hashed, hashedCount));
     int[][] probe = new int[hashedCount][];
     Arrays.setAll(probe, i -> input.columns()[slots[hashed[i]]]);
     Pairs pairs = new Pairs(run, input, sink, this::merge);
@@ -120,7 +120,7 @@ public final class Table {
     return left;
   }
 
-  private Index indexOn(int[] hashed) {
+  private Index indexOn(Run run, int[] hashed) {
     if (index == null || !Arrays.equals(index.hashed, hashed)) {
       index = new Index(hashed, new TupleSet(hashed.length), new int[size], new int[size]);
       int[][] source = new int[hashed.length][];
@@ -130,6 +130,7 @@ public final class Table {
         int key = index.keys.add(source, row);
         index.next[row] = index.first[key];
         index.first[key] = row;
+        run.spend(1);
       }
     }
     return index;

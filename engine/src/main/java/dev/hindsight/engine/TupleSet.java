@@ -1,5 +1,6 @@
 package dev.hindsight.engine;
 
+import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
 
 /** Distinct tuples of ints, numbered from 0 in the order that they came. */
@@ -23,7 +24,7 @@ public final class TupleSet {
     }
     buckets[bucket] = ++size;
     if (2 * size == buckets.length) {
-      grow();
+      buckets = Fiber.inOneGo(size, this::grow);
     }
     return size - 1;
   }
@@ -73,7 +74,7 @@ public final class TupleSet {
     return (int) (hash >>> Integer.SIZE);
   }
 
-  private void grow() {
+  private int[] grow() {
     buckets = new int[buckets.length * (size < 4096 ? 4 : 2)];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = Arrays.copyOf(columns[i], buckets.length / 2);
@@ -86,5 +87,6 @@ public final class TupleSet {
       }
       buckets[bucket] = tuple + 1;
     }
+    return buckets;
   }
 }

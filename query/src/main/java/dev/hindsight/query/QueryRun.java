@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a query in a gateway: its terms, its open calls, and the work done for it. */
 final class QueryRun extends Run implements AutoCloseable {
-  /** How long a query holds its loop before others get a turn. */
-  private static final long SLICE_NANOS = 500_000;
 
   /** Memory below this is not worth counting against the gateway's total. */
   private static final long SMALL_BYTES = 1 << 20;
@@ -41,7 +39,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private final TermTable terms = new TermTable();
   private final List<ShardCall> calls = new ArrayList<>();
   private double limitMicros;
-  private long sliceStartNanos = System.nanoTime();
+
   private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
@@ -120,10 +118,7 @@ final class QueryRun extends Run implements AutoCloseable {
   @Override
   protected void breathe() {
     checkLimits();
-    if (System.nanoTime() - sliceStartNanos > SLICE_NANOS) {
-      Fiber.pass();
-      sliceStartNanos = System.nanoTime();
-    }
+    Fiber.breathe();
   }
 
   @Override
@@ -167,10 +162,6 @@ final class QueryRun extends Run implements AutoCloseable {
   void needsReply() {
     rounds += sentSinceWait ? 1 : 0;
     sentSinceWait = false;
-  }
-
-  void resumed() {
-    sliceStartNanos = System.nanoTime();
   }
 
   void received(Page page, int width) {

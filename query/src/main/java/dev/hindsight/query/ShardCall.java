@@ -236,7 +236,6 @@ final class ShardCall {
         timer.cancel(false);
       }
     }
-    run.resumed();
   }
 
   /** Whether another copy might do better. */

@@ -22,7 +22,20 @@ import org.jspecify.annotations.Nullable;
 public final class Fiber extends Continuation {
   private static final ContinuationScope SCOPE = new ContinuationScope("fiber");
 
+  /** How long a fiber that is not yet a long one holds its loop before others get a turn. */
+  private static final long SLICE_NANOS = 500_000;
+
+  /** A fiber that breathes after computing for this long in all is a long one. */
+  private static final long LONG_NANOS = 20_000_000;
+
+  /** Work on fewer items than this is over within about a slice. */
+  private static final int MANY_ITEMS = 1 << 15;
+
   private final EventExecutor loop;
+  private boolean shortRequest;
+  private boolean isLong;
+  private long wokenNanos;
+  private long usedNanos;
 
   private Fiber(EventExecutor loop, Runnable body) {
     super(SCOPE, body);
@@ -46,6 +59,13 @@ public final class Fiber extends Continuation {
     return result;
   }
 
+  /** Says that a client waits for the calling fiber, so long fibers should make way for it. */
+  public static void hurry() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.setShortRequest(!fiber.isLong);
+    }
+  }
+
   /** The event loop that the caller is on, if any. */
   public static @Nullable EventExecutor currentLoop() {
     return ThreadExecutorMap.currentExecutor();
@@ -64,6 +84,33 @@ public final class Fiber extends Continuation {
     }
   }
 
+  /**
+   * Passes if the caller's slice is over. A computation that may be long calls this often, and
+   * comes to share the loop as {@link Turns} says.
+   */
+  public static void breathe() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      long heldNanos = System.nanoTime() - fiber.wokenNanos;
+      if (heldNanos > (fiber.isLong ? Turns.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
+        if (fiber.usedNanos + heldNanos > LONG_NANOS) {
+          fiber.isLong = true;
+          fiber.setShortRequest(false);
+        }
+        pass();
+      }
+    }
+  }
+
+  /**
+   * Does work that cannot breathe, such as a sort: on another thread if the items are many. The
+   * caller waits, so the work may use what is the caller's alone.
+   */
+  public static <T> T inOneGo(long items, Supplier<T> work) {
+    return items >= MANY_ITEMS && getCurrentContinuation(SCOPE) != null
+        ? await(CompletableFuture.supplyAsync(work))
+        : work.get();
+  }
+
   /** Lets the loop read its sockets and run other work, then goes on. */
   public static void pass() {
     sleepNanos(0);
@@ -71,7 +118,11 @@ public final class Fiber extends Continuation {
 
   public static void sleepNanos(long nanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.loop.schedule(fiber::run, nanos, TimeUnit.NANOSECONDS);
+      if (nanos == 0 && fiber.isLong) {
+        Turns.of(fiber.loop).add(fiber::step);
+      } else {
+        fiber.loop.schedule(fiber::wake, nanos, TimeUnit.NANOSECONDS);
+      }
       Continuation.yield(SCOPE);
     } else {
       java.util.concurrent.locks.LockSupport.parkNanos(nanos);
@@ -80,9 +131,38 @@ public final class Fiber extends Continuation {
 
   private void resume() {
     if (loop.inEventLoop() && getCurrentContinuation(SCOPE) == null) {
-      run();
+      wake();
     } else {
-      loop.execute(this::run);
+      loop.execute(this::wake);
+    }
+  }
+
+  private void wake() {
+    if (isLong) {
+      Turns.of(loop).add(this::step);
+    } else {
+      step();
+    }
+  }
+
+  private void step() {
+    wokenNanos = System.nanoTime();
+    run();
+    if (isDone()) {
+      setShortRequest(false);
+      return;
+    }
+    long now = System.nanoTime();
+    usedNanos += now - wokenNanos;
+    if (shortRequest) {
+      Turns.of(loop).shortRequestRuns(now);
+    }
+  }
+
+  private void setShortRequest(boolean value) {
+    if (shortRequest != value) {
+      shortRequest = value;
+      Turns.of(loop).countShortRequests(value ? 1 : -1);
     }
   }
 }

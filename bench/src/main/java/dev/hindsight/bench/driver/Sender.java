@@ -168,6 +168,7 @@ final class Sender {
       if (status / 100 == 2) {
         end(succeeded(head, body, length).andThen(tally -> tally.answered(micros)), true);
       } else if (status == 429) {
+        count(tally -> tally.answered(micros), Tallies.REFUSALS);
         end(tally -> tally.count(Count.REFUSED, 1), false);
       } else {
         failed(Endpoint.excerpt(status, body, length));

@@ -22,6 +22,9 @@ public final class Tallies {
   /** The queries that check every acknowledged write after the run. */
   public static final String AUDIT = "audit";
 
+  /** The 429s of all the above, counted again here as answers, for their latency. */
+  public static final String REFUSALS = "refusals";
+
   private final Map<String, Tally> tallies = new HashMap<>();
 
   /** The tally of that name, which starts empty. */

@@ -23,9 +23,6 @@ final class FragmentRun extends ShardRun {
   private static final int PAGE_BYTES = 1 << 20;
   private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
 
-  /** How long a fragment holds its loop before others get a turn. */
-  private static final long SLICE_NANOS = 500_000;
-
   /** A page leaves after this long, even if empty, so that silence always means a stall. */
   private static final long PAGE_NANOS = 5_000_000;
 
@@ -43,7 +40,7 @@ final class FragmentRun extends ShardRun {
   private Demand demand;
   private int rows;
   private long pageStartNanos = System.nanoTime();
-  private long sliceStartNanos = pageStartNanos;
+
   private long reportedProbes;
   private long reportedEntries;
   private long reportedPassed;
@@ -81,13 +78,11 @@ final class FragmentRun extends ShardRun {
 
   @Override
   protected void breathe() {
-    long now = System.nanoTime();
-    if (now - pageStartNanos > PAGE_NANOS) {
+    if (System.nanoTime() - pageStartNanos > PAGE_NANOS) {
       turnPage();
-    } else if (now - sliceStartNanos > SLICE_NANOS) {
+    } else {
       deadline.check();
-      Fiber.pass();
-      sliceStartNanos = System.nanoTime();
+      Fiber.breathe();
     }
   }
 
@@ -205,7 +200,6 @@ final class FragmentRun extends ShardRun {
     rows = 0;
     demand = Fiber.await(next);
     pageStartNanos = System.nanoTime();
-    sliceStartNanos = pageStartNanos;
   }
 
   private byte[] takePage(long cursor) {

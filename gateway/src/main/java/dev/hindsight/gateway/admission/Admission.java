@@ -43,7 +43,7 @@ public final class Admission {
       Lane.Clock own = clockOf(loop);
       lanes.put(
           loop,
-          List.of(new Lane("queries", QUICK, own), new Lane("writes", QUICK, own), heavy, loads));
+          List.of(new Lane("requests", QUICK, own), new Lane("writes", QUICK, own), heavy, loads));
     }
     for (int i = 0; i < CONTENDED_LANES; i++) {
       contended.add(new Lane("updates of the same data", CONTENDED, shared));

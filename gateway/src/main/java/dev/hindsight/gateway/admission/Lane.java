@@ -7,6 +7,7 @@ import dev.hindsight.core.HindsightException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
  * stood for {@link #STANDING_NANOS}, the room shrinks to what the lane has lately been finishing in
  * {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those already waiting are
- * still served.
+ * still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
+ *
+ * <p>A refusal waits for a turn of the event loop, and a turn lasts as long as the work of the
+ * requests that are running. So while the lane sheds, it also narrows until its timer is on time.
  */
 public final class Lane {
   static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -29,7 +33,11 @@ public final class Lane {
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("late", 8));
   private static final int LEAST_ROOM = 8;
+  private static final int LEAST_WIDTH = Integer.getInteger("least", 24);
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -59,13 +67,14 @@ public final class Lane {
     private final Object client;
     private final CompletableFuture<Ticket> admitted = new CompletableFuture<>();
     private State state = State.WAITING;
-    private long startNanos;
+    private long sinceNanos;
 
-    private Ticket(Object client) {
+    private Ticket(Object client, long now) {
       this.client = client;
+      sinceNanos = now;
     }
 
-    /** Completes when the request may run. */
+    /** Completes when the request may run, or fails if it has waited too long. */
     public CompletableFuture<Ticket> admitted() {
       return admitted;
     }
@@ -82,6 +91,7 @@ public final class Lane {
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
+  private int width;
   private int slow;
   private int waiting;
   private long queuedSinceNanos;
@@ -94,6 +104,7 @@ public final class Lane {
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
     this.clock = clock;
+    width = size.width();
     refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
     windowStartNanos = clock.nanos();
     sheddingUntilNanos = windowStartNanos;
@@ -106,7 +117,7 @@ public final class Lane {
    */
   public synchronized Ticket enter(Object client) {
     long now = clock.nanos();
-    Ticket ticket = new Ticket(client);
+    Ticket ticket = new Ticket(client, now);
     if (waiting == 0 && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
@@ -143,18 +154,18 @@ public final class Lane {
   }
 
   private boolean hasSpace(long now) {
-    if (running.size() == size.width()
+    if (running.size() >= width
         && slow < size.slowWidth()
-        && now - running.getFirst().startNanos > SLOW_NANOS) {
+        && now - running.getFirst().sinceNanos > SLOW_NANOS) {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
-    return running.size() < size.width();
+    return running.size() < (now - sheddingUntilNanos < 0 ? width : size.width());
   }
 
   private void start(Ticket ticket, long now) {
     ticket.state = State.RUNNING;
-    ticket.startNanos = now;
+    ticket.sinceNanos = now;
     running.add(ticket);
   }
 
@@ -162,16 +173,29 @@ public final class Lane {
   private void watch() {
     if (!watched && waiting > 0 && size.slowWidth() > 0) {
       watched = true;
+      long dueNanos = clock.nanos() + WATCH_NANOS;
       clock.after(
-          WINDOW_NANOS,
+          WATCH_NANOS,
           () -> {
+            review(dueNanos).forEach(stale -> stale.admitted.completeExceptionally(refusal));
             admitWaiting();
-            synchronized (this) {
-              watched = false;
-              watch();
-            }
           });
     }
+  }
+
+  /** Fits the width to the timer's lateness, and takes out those who have waited too long. */
+  private synchronized List<Ticket> review(long dueNanos) {
+    long now = clock.nanos();
+    boolean late = now - dueNanos > LATE_NANOS && now - sheddingUntilNanos < 0;
+    width = Math.min(size.width(), late ? Math.max(LEAST_WIDTH, width * 3 / 4) : width + 1);
+    List<Ticket> stale =
+        queues.values().stream()
+            .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
+            .toList();
+    stale.forEach(this::release);
+    watched = false;
+    watch();
+    return stale;
   }
 
   private synchronized void release(Ticket ticket) {

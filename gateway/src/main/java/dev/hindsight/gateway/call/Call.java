@@ -122,11 +122,20 @@ public final class Call implements AutoCloseable {
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
-    ticket = backend.admission().lane(kind, exchange.loop()).enter(client);
+    // A write queues with the queries first, so that a surge sheds the same share of both.
+    boolean write = kind == Admission.Kind.WRITE;
+    ticket = lane(write ? Admission.Kind.LIGHT : kind).enter(client);
     deadline = exchange.limitTo(parameters().millis("timeout", usualTimeoutMillis));
     text = description;
     backend.running().add(this);
     awaitTurn(ticket);
+    if (write) {
+      moveTo(lane(kind));
+    }
+  }
+
+  private Lane lane(Admission.Kind kind) {
+    return backend.admission().lane(kind, exchange.loop());
   }
 
   public Deadline deadline() {
@@ -137,7 +146,7 @@ public final class Call implements AutoCloseable {
   public void weigh(Query query) {
     if (!heavy && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
       heavy = true;
-      moveTo(backend.admission().lane(Admission.Kind.HEAVY, exchange.loop()));
+      moveTo(lane(Admission.Kind.HEAVY));
     }
   }
 
