@@ -52,7 +52,7 @@ public final class BulkLoad {
   private static final long STRAGGLER_MILLIS = 2_000;
 
   /** Long enough for a voter to fetch the files that it missed. */
-  private static final long COMMIT_PATIENCE_MILLIS = 30_000;
+  private static final long COMMIT_PATIENCE_MILLIS = 60_000;
 
   /** The inserts, or the deletes, of one shard. Guarded by itself. */
   private static final class Lane {

@@ -97,8 +97,10 @@ final class Staging {
 
   private void ask(Vote vote, int voter) {
     String node = vote.part.shard().voters().get(voter);
+    // A voter answers for a load only when it has prepared the files, which takes a busy one long.
+    long timeoutMillis = Math.max(ANSWER_MILLIS, deadlineMillis - timers.nowMillis());
     network
-        .call(node, Service.REPLICA, vote.request, ANSWER_MILLIS)
+        .call(node, Service.REPLICA, vote.request, timeoutMillis)
         .thenApply(reply -> new Holder(vote.part.shard().id(), node, new Decoder(reply).number()))
         .whenComplete(
             (holder, failure) -> {
