@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Reads what {@link Encoder} wrote. Malformed input fails as {@code CORRUPT}. */
 public final class Decoder {
@@ -106,13 +105,21 @@ public final class Decoder {
   }
 
   public Term term() {
-    byte[] bytes = bytes();
-    if (bytes.length == 0
-        || (TermKind.of(bytes[0]).isQualified()
-            && IntStream.range(1, bytes.length).noneMatch(i -> bytes[i] == 0))) {
-      throw malformed("not a term");
+    return termSlice(new Slice()).toTerm();
+  }
+
+  /** Points the slice at the next term, without copying it. */
+  public Slice termSlice(Slice into) {
+    int at = slice(into).offset();
+    if (at < position && !TermKind.of(array[at]).isQualified()) {
+      return into;
     }
-    return Term.wrap(bytes);
+    while (++at < position) {
+      if (array[at] == 0) {
+        return into;
+      }
+    }
+    throw malformed("not a term");
   }
 
   public int[] ints() {

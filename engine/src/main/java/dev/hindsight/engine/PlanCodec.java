@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 /** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
 public final class PlanCodec {
   private static final int MAX_DEPTH = 500;
+  private static final int MAX_PARAMETERS = 1 << 20;
 
   private PlanCodec() {}
 
@@ -99,7 +100,7 @@ public final class PlanCodec {
               in.natural(),
               in.bool(),
               in.bool());
-      case 11 -> new Plan.ForEach(in.natural(), in.natural(), child.get());
+      case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
           new Plan.Order(

@@ -8,17 +8,23 @@ import dev.hindsight.conformance.TestCluster;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
 import org.apache.jena.riot.resultset.ResultSetLang;
 import org.apache.jena.sparql.resultset.ResultsReader;
 import org.apache.jena.sparql.resultset.SPARQLResult;
@@ -64,6 +70,9 @@ class ClusterDifferentialTest {
     queries.forEach(query -> checkQuery(seed, before, query));
     endpoint.update(difference(before, after), "").succeeded();
     queries.forEach(query -> checkQuery(seed, after, query));
+    queries.stream()
+        .filter(query -> !query.head().equals("ASK"))
+        .forEach(query -> checkConstruct(seed, after, query, random));
     World current = after;
     for (RandomQuery.Drawn query : queries.subList(0, UPDATES_PER_WORLD)) {
       if (query.from().isEmpty() && !query.head().equals("ASK")) {
@@ -86,6 +95,60 @@ class ClusterDifferentialTest {
                     () -> "world " + seed + ": " + query.text() + "\n" + world);
               }
             });
+  }
+
+  /** The template's places are any of the query's variables, so many of its triples are illegal. */
+  private void checkConstruct(int seed, World world, RandomQuery.Drawn query, Random random) {
+    ParsedQuery parsed = Queries.parse(query.text(), null);
+    List<List<Term>> rows = Specification.answer(world, parsed).orElse(null);
+    if (rows == null) {
+      return;
+    }
+    List<String> names = parsed.variables();
+    // A place past the variables is a constant.
+    int[] places = random.ints(3 * (1 + random.nextInt(3)), 0, names.size() + 1).toArray();
+    Term constant = World.predicate(0);
+    StringBuilder template = new StringBuilder();
+    Set<List<Term>> expected = new HashSet<>();
+    for (int first = 0; first < places.length; first += 3) {
+      int[] triple = Arrays.copyOfRange(places, first, first + 3);
+      Arrays.stream(triple)
+          .forEach(
+              place ->
+                  template
+                      .append(place < names.size() ? "?" + names.get(place) : constant)
+                      .append(' '));
+      template.append(". ");
+      rows.stream()
+          .map(
+              row ->
+                  Arrays.stream(triple)
+                      .mapToObj(place -> place < names.size() ? row.get(place) : constant)
+                      .toList())
+          .filter(
+              terms ->
+                  !terms.contains(null)
+                      && terms.get(0).kind() == TermKind.IRI
+                      && terms.get(1).kind() == TermKind.IRI)
+          .forEach(expected::add);
+    }
+    String text =
+        "PREFIX : <urn:x:> CONSTRUCT { %s } %s WHERE { %s }"
+            .formatted(template, query.from(), query.head() + query.body());
+    Endpoint.Reply reply = endpoint.query(text, "", "application/n-triples").succeeded();
+    Set<List<Term>> actual =
+        RDFParser.source(reply.stream())
+            .lang(Lang.NTRIPLES)
+            .checking(false)
+            .toGraph()
+            .find()
+            .mapWith(
+                it ->
+                    Stream.of(it.getSubject(), it.getPredicate(), it.getObject())
+                        .map(Nodes::term)
+                        .toList())
+            .toSet();
+    assertEquals(expected, actual, () -> "world " + seed + ": " + text + "\n" + world);
   }
 
   /** One request changes the data, and then stores the query's solutions in a graph. */

@@ -45,7 +45,7 @@ final class SmallCluster implements AutoCloseable {
     }
     Network hub = networks.start("hub");
     keep(LedgerServer.start(folder.resolve("ledger"), HUB, hub, layout)).ready().join();
-    keep(PlannerServer.start(folder.resolve("planner"), HUB, hub));
+    keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     for (String store : running) {
       NettyNetwork network = networks.start(store);
       ReplicaServer replica =

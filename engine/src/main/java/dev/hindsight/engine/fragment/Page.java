@@ -86,7 +86,7 @@ public final class Page {
       for (int i = 1; i < columns.length; i++) {
         int cell = in.below(FIRST_REFERENCE + seenCount);
         if (cell == NEW_TERM) {
-          in.slice(slice);
+          in.termSlice(slice);
           if (seenCount == seen.length) {
             seen = Arrays.copyOf(seen, 4 * seenCount);
           }
