@@ -106,12 +106,20 @@ public final class PlanCodec {
           new Plan.Order(
               child.get(),
               in.list(_ -> new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool())),
-              in.number());
+              rows(in));
       case 14 -> new Plan.Distinct(child.get(), in.ints());
-      case 15 -> new Plan.Window(child.get(), in.number(), in.number());
+      case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
       default -> throw Decoder.malformed("unknown kind of plan");
     };
+  }
+
+  private static long rows(Decoder in) {
+    long rows = in.number();
+    if (rows < 0) {
+      throw Decoder.malformed("a negative number of rows");
+    }
+    return rows;
   }
 
   private static Plan match(List<Operand> places, boolean firstOnly) {

@@ -38,7 +38,10 @@ import org.junit.jupiter.api.io.TempDir;
 class DifferentialTest {
   private static final int QUERIES_PER_WORLD = 100;
   private static final int PLANS_PER_QUERY = 2;
-  private static final int MAX_REPORTED = 8;
+  private static final int MAX_REPORTED = 30;
+
+  /** Worlds in which a long run once found a wrong answer. Every run includes them. */
+  private static final int[] ONCE_WRONG = {11757, 12033, 12470, 13948, 17178, 18040, 18561, 19755};
 
   private final Map<String, LongAdder> tallies = new ConcurrentSkipListMap<>();
   private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
@@ -52,7 +55,7 @@ class DifferentialTest {
     int worlds = Integer.getInteger("worlds", 30);
     try (var threads = Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
       List<Callable<Object>> tasks =
-          IntStream.range(first, first + worlds)
+          IntStream.concat(IntStream.of(ONCE_WRONG), IntStream.range(first, first + worlds))
               .mapToObj(seed -> Executors.callable(() -> attempt(seed)))
               .toList();
       threads.invokeAll(tasks);

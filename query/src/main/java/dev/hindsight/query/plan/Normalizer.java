@@ -37,10 +37,14 @@ final class Normalizer {
       return new Context(graph, Slots.NONE, Slots.NONE);
     }
 
-    Context substituting(Variables left) {
-      return new Context(graph, substituted.plus(left.possible()), nodes.plus(left.possible()));
+    /** A substituted value stands like a constant, so a path need not find it in the graph. */
+    Context substituting(Slots more) {
+      return new Context(graph, substituted.plus(more), substituted.plus(more));
     }
   }
+
+  /** Past this many items, an EXISTS is no longer split into cases. */
+  private static final int MAX_ITEMS_TO_SPLIT = 256;
 
   private final Variables.Analysis analysis = new Variables.Analysis();
   private final List<Item> allItems = new ArrayList<>();
@@ -64,6 +68,60 @@ final class Normalizer {
     Draft draft = new Draft();
     draft.flatten(algebra, Slots.NONE, context);
     return draft.finish(draft.allFragile().minus(context.substituted));
+  }
+
+  /**
+   * The pattern of an EXISTS. An outer variable is substituted only in the rows that bind it, so
+   * where that makes a difference, the pattern is planned both with it and without.
+   */
+  private Block existsBlock(Algebra pattern, Variables left, Context context) {
+    Slots unsure =
+        isPlain(pattern)
+            ? Slots.NONE
+            : left.possible()
+                .minus(left.certain())
+                .minus(context.substituted)
+                .and(analysis.of(pattern).mentioned());
+    return cases(pattern, unsure, context.substituting(left.possible().minus(unsure)));
+  }
+
+  private Block cases(Algebra pattern, Slots unsure, Context context) {
+    if (unsure.isEmpty() || allItems.size() > MAX_ITEMS_TO_SPLIT) {
+      return block(pattern, context.substituting(unsure));
+    }
+    Operand.Variable variable = new Operand.Variable(unsure.toArray()[0]);
+    Slots slot = Slots.of(variable);
+    Expression isBound = new Expression.Call("bound", List.of(variable));
+    List<Block> branches = new ArrayList<>();
+    for (boolean bound : new boolean[] {true, false}) {
+      Draft branch = new Draft();
+      branch.append(
+          new Operation.Test(bound ? isBound : new Expression.Call("!", List.of(isBound))),
+          bound ? Variables.bound(slot) : Variables.reading(slot),
+          Slots.NONE,
+          Slots.NONE,
+          slot);
+      Block rest = cases(pattern, unsure.minus(slot), bound ? context.substituting(slot) : context);
+      branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
+      branches.add(branch.finish(Slots.NONE));
+    }
+    Draft either = new Draft();
+    either.add(new Operation.Union(branches), analysis.of(pattern));
+    return either.finish(Slots.NONE);
+  }
+
+  /**
+   * Whether it is triples under at most one filter, so that substituting is the same as joining.
+   */
+  private static boolean isPlain(Algebra algebra) {
+    Algebra body =
+        algebra instanceof Algebra.Filter(var input, var conditions)
+                && conditions.stream().noneMatch(Normalizer::hasExists)
+            ? input
+            : algebra;
+    return body instanceof Algebra.Triple
+        || (body instanceof Algebra.Join(var inputs)
+            && inputs.stream().allMatch(Algebra.Triple.class::isInstance));
   }
 
   private Operand.Variable fresh() {
@@ -226,6 +284,9 @@ final class Normalizer {
         case Algebra.Graph(var name, var input) -> graph(name, input, outside, context);
         case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) ->
             flatten(input, outside, context);
+        // Duplicates mean nothing to an EXISTS, and a subquery would not see what it substitutes.
+        case Algebra.Distinct(var input) when !context.substituted.isEmpty() ->
+            flatten(input, outside, context);
         case Algebra.Project _,
             Algebra.Group _,
             Algebra.Order _,
@@ -245,12 +306,8 @@ final class Normalizer {
       Slots visible = outside.minus(context.substituted);
       if (added.mentioned().minus(left.certain()).meets(visible)) {
         add(
-            new Operation.Union(
-                List.of(
-                    block(
-                        algebra,
-                        new Context(context.graph, context.substituted, context.substituted)))),
-            analysis.of(algebra));
+            new Operation.Union(List.of(block(algebra, context.substituting(Slots.NONE)))),
+            analysis.of(algebra).join(Variables.bound(Slots.of(context.graph))));
         return;
       }
       if (algebra instanceof Algebra.Extend extend
@@ -276,7 +333,8 @@ final class Normalizer {
           Variables others = analysis.of(right);
           if (left.certain().meets(others.certain())) {
             addTail(
-                new Operation.Exists(block(right, context.apart()), fresh().slot(), false),
+                new Operation.Exists(
+                    block(right, context.substituting(Slots.NONE)), fresh().slot(), false),
                 added,
                 left);
           } else if (left.possible().meets(others.possible())) {
@@ -310,8 +368,7 @@ final class Normalizer {
       Expression inner = negated ? ((Expression.Call) condition).arguments().getFirst() : condition;
       if (inner instanceof Expression.Exists(Algebra pattern)) {
         addTail(
-            new Operation.Exists(
-                block(pattern, context.substituting(left)), fresh().slot(), !negated),
+            new Operation.Exists(existsBlock(pattern, left, context), fresh().slot(), !negated),
             Variables.reading(analysis.of(pattern).mentioned()),
             left);
       } else {
@@ -326,8 +383,7 @@ final class Normalizer {
           expression,
           (mark, exists) ->
               addTail(
-                  new Operation.Exists(
-                      block(exists.pattern(), context.substituting(left)), mark, null),
+                  new Operation.Exists(existsBlock(exists.pattern(), left, context), mark, null),
                   Variables.bound(Slots.NONE.with(mark))
                       .join(Variables.reading(analysis.of(exists.pattern()).mentioned())),
                   left));
