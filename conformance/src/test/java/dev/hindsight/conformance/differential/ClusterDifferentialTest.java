@@ -106,7 +106,7 @@ class ClusterDifferentialTest {
     }
     List<String> names = parsed.variables();
     // A place past the variables is a constant.
-    int[] places = random.ints(3 * (1 + random.nextInt(3)), 0, names.size() + 1).toArray();
+    int[] places = random.ints(3L * (1 + random.nextInt(3)), 0, names.size() + 1).toArray();
     Term constant = World.predicate(0);
     StringBuilder template = new StringBuilder();
     Set<List<Term>> expected = new HashSet<>();
