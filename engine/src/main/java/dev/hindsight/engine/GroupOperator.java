@@ -36,12 +36,13 @@ final class GroupOperator implements Operator {
             for (Accumulator accumulator : accumulators) {
               accumulator.add(run, batch.columns(), row, group);
             }
+            run.spend(2);
           }
           long bytes = Table.bytes(keys.length, groups.size());
           for (Accumulator accumulator : accumulators) {
             bytes += accumulator.bytesUsed();
           }
-          run.spend(batch.size());
+
           run.reserve(bytes - reserved[0]);
           reserved[0] = bytes;
           return true;

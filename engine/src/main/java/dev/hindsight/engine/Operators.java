@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Turns plans into operators, and holds those that are a few lines long. */
 public final class Operators {
+  /** An expression costs about as much as handling this many rows. */
+  private static final int EXPRESSION_EFFORT = 16;
+
   private Operators() {}
 
   public static Operator compile(Plan plan) {
@@ -39,7 +42,13 @@ public final class Operators {
 
   private static Operator filter(Evaluator condition) {
     return (run, input, sink) ->
-        input.where(row -> condition.test(run, input.columns(), row)).pushTo(sink);
+        input
+            .where(
+                row -> {
+                  run.spend(EXPRESSION_EFFORT);
+                  return condition.test(run, input.columns(), row);
+                })
+            .pushTo(sink);
   }
 
   private static Operator bind(int slot, Expression expression) {
@@ -47,6 +56,7 @@ public final class Operators {
     return (run, input, sink) -> {
       int[] values = new int[input.size()];
       for (int row = 0; row < values.length; row++) {
+        run.spend(EXPRESSION_EFFORT);
         int id = value.value(run, input.columns(), row);
         values[row] = id == Terms.UNBOUND ? input.value(slot, row) : id;
       }

@@ -96,7 +96,12 @@ public final class Fiber extends Continuation {
           fiber.isLong = true;
           fiber.setShortRequest(false);
         }
-        pass();
+        if (fiber.isLong) {
+          Turns.of(fiber.loop).add(fiber::step);
+        } else {
+          Turns.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
+        }
+        Continuation.yield(SCOPE);
       }
     }
   }

@@ -3,12 +3,15 @@ package dev.hindsight.wire;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Shares one loop between its long fibers and everything else. One long fiber runs one slice in
  * each turn of the loop, however many there are. While clients wait for short requests, the long
- * fibers get a fifth of the time between them. Only the loop's thread may call.
+ * fibers get a fifth of the time between them. Fibers that have used up a slice but are not yet
+ * long go one at a time too, the youngest first, and never rest. Only the loop's thread may call.
  */
 final class Turns {
   private static final long LEAST_SLICE_NANOS = 100_000;
@@ -21,7 +24,12 @@ final class Turns {
   private static final long MOST_REST_NANOS = 20_000_000;
   private static final FastThreadLocal<Turns> OWN = new FastThreadLocal<>();
 
+  private record Young(long usedNanos, Runnable slice) {}
+
   private final EventExecutor loop;
+  private final PriorityQueue<Young> young =
+      new PriorityQueue<>(Comparator.comparingLong(Young::usedNanos));
+  private boolean youngDue;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private int shortRequests;
   private long requestRanNanos;
@@ -64,6 +72,33 @@ final class Turns {
       sliceEndNanos = System.nanoTime();
       restNanos = 0;
       lookAfter(0);
+    }
+  }
+
+  /** Runs a slice of a fiber that has computed for this long so far. */
+  void addYoung(long usedNanos, Runnable slice) {
+    young.add(new Young(usedNanos, slice));
+    scheduleYoung();
+  }
+
+  private void scheduleYoung() {
+    if (!youngDue && !young.isEmpty()) {
+      youngDue = true;
+      long since = System.nanoTime();
+      loop.schedule(() -> runYoung(since), 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Takes as long as the rest of the turn took, so that a busy loop does not starve them. */
+  private void runYoung(long sinceNanos) {
+    long start = System.nanoTime();
+    try {
+      do {
+        young.remove().slice().run();
+      } while (!young.isEmpty() && System.nanoTime() - start < start - sinceNanos);
+    } finally {
+      youngDue = false;
+      scheduleYoung();
     }
   }
 

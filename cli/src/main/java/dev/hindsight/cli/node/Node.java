@@ -85,6 +85,7 @@ public final class Node {
    */
   void run(Path data, int loops, boolean managed) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+    HeapTarget.follow();
     Fiber.await(start(data, loops, managed));
   }
 

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * an equal share of the waiting room; a client that is alone gets all of it.
  *
  * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
- * stood for {@link #STANDING_NANOS}, the room shrinks to what the lane has lately been finishing in
- * {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those already waiting are
- * still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
+ * stood for {@link #STANDING_NANOS}, or plainly will, the room shrinks to what the lane has lately
+ * been finishing in {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
+ * already waiting are still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
  *
  * <p>A refusal waits for a turn of the event loop, and a turn lasts as long as the work of the
  * requests that are running. So while the lane sheds, it also narrows until its timer is on time.
@@ -35,9 +35,9 @@ public final class Lane {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("late", 8));
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int LEAST_ROOM = 8;
-  private static final int LEAST_WIDTH = Integer.getInteger("least", 24);
+  private static final int LEAST_WIDTH = 24;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -99,6 +99,7 @@ public final class Lane {
   private long windowStartNanos;
   private int finishedInWindow;
   private double finishedPerNano;
+  private double earlierPerNano;
   private boolean watched;
 
   public Lane(String what, Size size, Clock clock) {
@@ -126,11 +127,8 @@ public final class Lane {
     if (waiting == 0) {
       queuedSinceNanos = now;
     }
-    boolean shedding =
-        size.slowWidth() > 0
-            && (now - queuedSinceNanos > STANDING_NANOS || now - sheddingUntilNanos < 0);
     int room =
-        shedding
+        isShedding(now)
             ? Math.clamp((long) (finishedPerNano * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
             : size.room();
     ArrayDeque<Ticket> own = queues.get(client);
@@ -153,6 +151,16 @@ public final class Lane {
     return running.size() + slow;
   }
 
+  private boolean isShedding(long now) {
+    long stoodNanos = waiting == 0 ? 0 : now - queuedSinceNanos;
+    // The better of two windows, since a pause spoils one.
+    double drains = Math.max(finishedPerNano, earlierPerNano) * STANDING_NANOS;
+    return size.slowWidth() > 0
+        && (now - sheddingUntilNanos < 0
+            || stoodNanos > STANDING_NANOS
+            || (stoodNanos > 2 * WINDOW_NANOS && drains > 0 && waiting > drains));
+  }
+
   private boolean hasSpace(long now) {
     if (running.size() >= width
         && slow < size.slowWidth()
@@ -160,7 +168,7 @@ public final class Lane {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
-    return running.size() < (now - sheddingUntilNanos < 0 ? width : size.width());
+    return running.size() < (isShedding(now) ? width : size.width());
   }
 
   private void start(Ticket ticket, long now) {
@@ -186,8 +194,10 @@ public final class Lane {
   /** Fits the width to the timer's lateness, and takes out those who have waited too long. */
   private synchronized List<Ticket> review(long dueNanos) {
     long now = clock.nanos();
-    boolean late = now - dueNanos > LATE_NANOS && now - sheddingUntilNanos < 0;
-    width = Math.min(size.width(), late ? Math.max(LEAST_WIDTH, width * 3 / 4) : width + 1);
+    long lateNanos = now - dueNanos;
+    int narrowed = lateNanos > WINDOW_NANOS ? 0 : width * 3 / 4;
+    boolean narrows = lateNanos > LATE_NANOS && isShedding(now);
+    width = Math.min(size.width(), narrows ? Math.max(LEAST_WIDTH, narrowed) : width + 1);
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
@@ -222,6 +232,7 @@ public final class Lane {
     long now = clock.nanos();
     finishedInWindow++;
     if (now - windowStartNanos >= WINDOW_NANOS) {
+      earlierPerNano = finishedPerNano;
       finishedPerNano = (double) finishedInWindow / (now - windowStartNanos);
       finishedInWindow = 0;
       windowStartNanos = now;

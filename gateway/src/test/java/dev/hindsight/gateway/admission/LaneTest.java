@@ -131,6 +131,16 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void aWaiterIsRefusedOnceItHasWaitedTooLong() {
+    IntStream.range(0, 400).forEach(_ -> lane.enter("stuck"));
+    Lane.Ticket last = lane.enter("stuck");
+    run();
+    assertEquals(
+        ErrorCode.OVERLOADED, HindsightException.of(last.admitted().exceptionNow()).code());
+    assertEquals(0, lane.waiting());
+  }
+
+  @Test
   void aWaiterThatLeavesFreesItsRoomAndIsNeverAdmitted() {
     Lane narrow = new Lane("loads", new Lane.Size(1, 0, 1), this);
     Lane.Ticket first = narrow.enter("a");
