@@ -66,6 +66,20 @@ public final class Fiber extends Continuation {
     }
   }
 
+  /** Makes the calling fiber a long one now, and waits for its turn. */
+  public static void becomeLong() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.isLong = true;
+      fiber.setShortRequest(false);
+      pass();
+    }
+  }
+
+  /** Whether the caller is a long fiber, so that work done for it elsewhere should be long too. */
+  public static boolean isLong() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isLong;
+  }
+
   /** The event loop that the caller is on, if any. */
   public static @Nullable EventExecutor currentLoop() {
     return ThreadExecutorMap.currentExecutor();
@@ -92,16 +106,12 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       long heldNanos = System.nanoTime() - fiber.wokenNanos;
       if (heldNanos > (fiber.isLong ? Turns.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
-        if (fiber.usedNanos + heldNanos > LONG_NANOS) {
-          fiber.isLong = true;
-          fiber.setShortRequest(false);
-        }
-        if (fiber.isLong) {
-          Turns.of(fiber.loop).add(fiber::step);
+        if (fiber.isLong || fiber.usedNanos + heldNanos > LONG_NANOS) {
+          becomeLong();
         } else {
           Turns.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
+          Continuation.yield(SCOPE);
         }
-        Continuation.yield(SCOPE);
       }
     }
   }

@@ -8,8 +8,8 @@ import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Shares one loop between its long fibers and everything else. One long fiber runs one slice in
- * each turn of the loop, however many there are. While clients wait for short requests, the long
+ * Shares one loop between its long fibers and everything else. The long fibers get one slice in
+ * each turn of the loop, however many they are. While clients wait for short requests, the long
  * fibers get a fifth of the time between them. Fibers that have used up a slice but are not yet
  * long go one at a time too, the youngest first, and never rest. Only the loop's thread may call.
  */
@@ -113,7 +113,9 @@ final class Turns {
     sliceNanos =
         Math.clamp((restedNanos - restNanos) / REST_PER_WORK, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
     try {
-      waiting.remove().run();
+      do {
+        waiting.remove().run();
+      } while (!waiting.isEmpty() && System.nanoTime() - now < sliceNanos);
     } finally {
       sliceEndNanos = System.nanoTime();
       restNanos = Math.min(REST_PER_WORK * (sliceEndNanos - now), MOST_REST_NANOS);

@@ -163,8 +163,8 @@ final class FragmentRun extends ShardRun {
         writeCell(cell, row);
       }
       rows++;
+      spend(4L * outputs.length);
     }
-    spend(4L * batch.size() * outputs.length);
     return true;
   }
 

@@ -80,6 +80,7 @@ public final class FragmentService implements Network.Handler {
     Deadline deadline = Deadline.afterMillis(in.number());
     long nowMillis = in.number();
     Footprint footprint = in.bool() ? new Footprint() : null;
+    boolean ofLongQuery = in.bool();
     Compiled code = compile(in);
     Dataset dataset = Requests.readDataset(in);
     Term[] parameters = new Term[code.parameterCount()];
@@ -90,6 +91,9 @@ public final class FragmentService implements Network.Handler {
     Fiber.start(
         loop,
         () -> {
+          if (ofLongQuery) {
+            Fiber.becomeLong();
+          }
           try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
             new FragmentRun(
                     view,

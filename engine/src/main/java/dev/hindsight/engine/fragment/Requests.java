@@ -5,6 +5,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Run;
+import dev.hindsight.wire.Fiber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,11 @@ public final class Requests {
       Dataset dataset,
       Run run) {
     out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
-    out.number(pageRows).number(Math.max(0, millisLeft)).number(run.nowMillis()).bool(footprint);
+    out.number(pageRows)
+        .number(Math.max(0, millisLeft))
+        .number(run.nowMillis())
+        .bool(footprint)
+        .bool(Fiber.isLong());
     out.raw(fragmentBytes, 0, fragmentBytes.length);
     writeGraphs(out, dataset.defaultGraphs());
     writeGraphs(out, dataset.namedGraphs());

@@ -146,6 +146,7 @@ public final class Call implements AutoCloseable {
   public void weigh(Query query) {
     if (!heavy && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
       heavy = true;
+      Fiber.becomeLong();
       moveTo(lane(Admission.Kind.HEAVY));
     }
   }
