@@ -44,6 +44,33 @@ When writes surge along with queries, they pass through their own lane and take 
 5% writes, offering 5,000 and then 12,000 queries a second served 3,175 and then 1,626, while every
 write (253 and then 595 a second) succeeded. That is under the 80% target, counted in queries.
 
+## Writes, turns and old waiters
+
+Three changes followed. A write now queues with the queries before it takes its own lane, so a surge
+sheds the same share of both. While a lane sheds, it narrows from 96 towards 24 until its 10 ms timer
+is on time, since a refusal waits for one turn of the loop. And nobody waits over a second.
+
+Three packed nodes on five shared cores, 3 million edges, 5% writes, 15,000 offered, 8 s after 3 s
+of warm-up, one run each:
+
+| | Closed-loop peak | Queries served | Writes served | Refusal p50 | Refusal p99 |
+|---|---|---|---|---|---|
+| Before | 2,589 | 2,278 | 746 | 18 ms | 53 ms |
+| After | 2,401 | 3,021 | 155 | 4 ms | 17 ms |
+
+Serving more than the peak is noise from other work on those cores. The halving above did not recur
+at this size, even before the change.
+
+With only the one-second limit, over 1% of a 10 s surge's refusals took that second: they had queued
+in its first 500 ms. So a queue that has stood for 200 ms, and holds over 500 ms of work, now sheds
+at once. The onset was not measured again.
+
+A cold gateway finishes about 100 queries a second. By that arithmetic, the half second of patience
+admits five seconds of work, all of which used to be served. The one-second limit bounds that queue.
+But at 2,000 offered to a cold cluster, refusals still take 90 ms at the median and 2.4 s at p99, and
+nothing is answered in the first second. The likely cause is parsing and planning on the loop before
+they are compiled. Warming up before reporting ready was not tried.
+
 ## Wrong guesses
 
 - The first fairness rule let a client with nobody waiting in unless the whole queue was four times
@@ -54,4 +81,4 @@ write (253 and then 595 a second) succeeded. That is under the 80% target, count
   to two running, one per loop, and still took the light median from 2.4 to about 20 ms at 600
   queries a second. A light query waits for the loop many times, and each wait costs one slice of
   the heavy one. Having long fibers sleep 5 ms between slices, in a trial, brought the median to
-  about 7 ms and left the p99 near five times its usual value.
+  about 7 ms and left the p99 near five times its usual value. See [time-slicing](time-slicing.md).
