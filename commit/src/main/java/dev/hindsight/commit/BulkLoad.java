@@ -72,6 +72,11 @@ public final class BulkLoad {
 
   private record StoreKey(int store, boolean deleting) {}
 
+  /**
+   * Applying a large load can take a while, and the caller's next query would find no copy ready.
+   */
+  private static final long READABLE_MILLIS = 300_000;
+
   private final LoadWorkshop workshop;
   private final Committer committer;
   private final Layout layout;
@@ -297,7 +302,13 @@ public final class BulkLoad {
             (_, cause) ->
                 cleanUp(
                     cause != null
-                        && HindsightException.of(cause).code() != ErrorCode.WRITE_OUTCOME_UNKNOWN));
+                        && HindsightException.of(cause).code() != ErrorCode.WRITE_OUTCOME_UNKNOWN))
+        .thenCompose(
+            version ->
+                uploads
+                    .readable(
+                        version, Math.min(endMillis, Timers.SYSTEM.nowMillis() + READABLE_MILLIS))
+                    .thenApply(_ -> version));
   }
 
   private Consumer<SplitWrite> finish() {
