@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
@@ -65,7 +66,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
    */
   private CompletableFuture<ShardView> open(int shard, long version, long lastCommit, int tries) {
     CompletableFuture<ShardView> view = openNow(shard, version, lastCommit);
-    if (!view.isCompletedExceptionally() || tries == 0 || !hosting.isNewborn(shard)) {
+    if (view.state() == Future.State.SUCCESS || tries == 0 || !hosting.isNewborn(shard)) {
       return view;
     }
     Executor later = task -> Timers.SYSTEM.after(NEWBORN_RETRY_MILLIS, task);
