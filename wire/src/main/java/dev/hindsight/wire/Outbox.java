@@ -3,12 +3,10 @@ package dev.hindsight.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one connection's frames and writes them once, at the end of the loop's turn. */
 final class Outbox implements Runnable {
-  private static final long LINGER_NANOS = Long.getLong("hindsight.trial.linger", 0);
   private static final int CHUNK_BYTES = 16 << 10;
 
   private final Channel channel;
@@ -28,16 +26,7 @@ final class Outbox implements Runnable {
     frame.writeTo(chunk);
     if (!flushDue) {
       flushDue = true;
-      if (LINGER_NANOS > 0) {
-        channel
-            .eventLoop()
-            .schedule(
-                this,
-                LINGER_NANOS - Math.floorMod(System.nanoTime(), LINGER_NANOS),
-                TimeUnit.NANOSECONDS);
-      } else {
-        ((SingleThreadEventLoop) channel.eventLoop()).executeAfterEventLoopIteration(this);
-      }
+      ((SingleThreadEventLoop) channel.eventLoop()).executeAfterEventLoopIteration(this);
     }
   }
 
