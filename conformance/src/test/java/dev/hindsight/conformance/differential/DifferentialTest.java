@@ -41,7 +41,9 @@ class DifferentialTest {
   private static final int MAX_REPORTED = 30;
 
   /** Worlds in which a long run once found a wrong answer. Every run includes them. */
-  private static final int[] ONCE_WRONG = {11757, 12033, 12470, 13948, 17178, 18040, 18561, 19755};
+  private static final int[] ONCE_WRONG = {
+    10227, 11757, 12033, 12470, 13948, 17178, 18040, 18561, 19755
+  };
 
   private final Map<String, LongAdder> tallies = new ConcurrentSkipListMap<>();
   private final List<String> failures = Collections.synchronizedList(new ArrayList<>());

@@ -337,6 +337,8 @@ final class Normalizer {
                     block(right, context.substituting(Slots.NONE)), fresh().slot(), false),
                 added,
                 left);
+          } else if (others.mentioned().meets(context.substituted)) {
+            subtractByRow(right, left, context);
           } else if (left.possible().meets(others.possible())) {
             addTail(
                 new Operation.Minus(
@@ -360,6 +362,28 @@ final class Normalizer {
               left);
         }
         default -> throw new IllegalArgumentException("it has no left operand: " + algebra);
+      }
+    }
+
+    /**
+     * A MINUS that cannot run apart, because it reads what an EXISTS has substituted. For each
+     * shared variable, it drops the rows that bind it and have a match that binds it too.
+     */
+    private void subtractByRow(Algebra right, Variables left, Context context) {
+      Variables others = analysis.of(right);
+      for (int slot : left.possible().and(others.possible()).toArray()) {
+        Operand.Variable mark = fresh();
+        Expression isBound = new Expression.Call("bound", List.of(new Operand.Variable(slot)));
+        Block match =
+            block(new Algebra.Filter(right, List.of(isBound)), context.substituting(Slots.NONE));
+        addTail(
+            new Operation.Exists(match, mark.slot(), null),
+            Variables.bound(Slots.of(mark)).join(Variables.reading(others.mentioned())),
+            left);
+        test(
+            new Expression.Call("!", List.of(new Expression.Call("&&", List.of(isBound, mark)))),
+            left,
+            context);
       }
     }
 
