@@ -156,14 +156,23 @@ final class Timeline {
     layers.subList(from, from + old.size()).clear();
     layers.addAll(from, replacement);
     Stack linked = before.rebuilt(layers);
-    synchronized (this) {
-      Generation current = current();
-      layers.addAll(
-          current.sealed.list().subList(before.layers.length, current.sealed.layers.length));
-      Generation[] next = generations.clone();
-      next[0] = new Generation(current.sealedVersion, linked.rebuilt(layers), current.delta);
-      generations = next;
-      current.release();
+    int seen = before.layers.length;
+    while (true) {
+      synchronized (this) {
+        Generation current = current();
+        List<Layer> since = current.sealed.list().subList(seen, current.sealed.layers.length);
+        layers.addAll(since);
+        seen += since.size();
+        // A load that came meanwhile takes as long to link, and must not hold up changes either.
+        if (since.stream().noneMatch(Segment.class::isInstance)) {
+          Generation[] next = generations.clone();
+          next[0] = new Generation(current.sealedVersion, linked.rebuilt(layers), current.delta);
+          generations = next;
+          current.release();
+          return;
+        }
+      }
+      linked = linked.rebuilt(layers);
     }
   }
 
