@@ -2,7 +2,9 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.Topology;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -12,6 +14,7 @@ final class TopologyOptions {
       List.of(
           "--stores",
           "--shards",
+          "--shards-of",
           "--replicas",
           "--gateways",
           "--ledgers",
@@ -28,6 +31,12 @@ final class TopologyOptions {
 
   @Option(names = "--shards", paramLabel = "N", description = "Shards in each store. Default: 1.")
   int shards = 1;
+
+  @Option(
+      names = "--shards-of",
+      paramLabel = "STORE=N",
+      description = "Gives one store another number of shards. Repeatable.")
+  Map<String, Integer> shardsByStore = new HashMap<>();
 
   @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard. Default: 3.")
   int replicas = 3;
@@ -58,6 +67,7 @@ final class TopologyOptions {
     return new Topology(
         stores,
         shards,
+        shardsByStore,
         replicas,
         gateways,
         ledgers,

@@ -66,7 +66,7 @@ public final class Placement {
     List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
     for (String store : topology.stores()) {
       List<List<String>> shards = new ArrayList<>();
-      for (int shard = 0; shard < topology.shards(); shard++) {
+      for (int shard = 0; shard < topology.shardsOf(store); shard++) {
         shards.add(
             placement.spread(
                 Role.REPLICA, topology.replicas(), store, replicaPrefix(store, shard)));

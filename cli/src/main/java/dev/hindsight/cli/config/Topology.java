@@ -1,12 +1,14 @@
 package dev.hindsight.cli.config;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How many of everything a new cluster has. A null count is chosen to suit the nodes. */
 public record Topology(
     List<String> stores,
     int shards,
+    Map<String, Integer> shardsByStore,
     int replicas,
     @Nullable Integer gateways,
     @Nullable Integer ledgers,
@@ -17,6 +19,12 @@ public record Topology(
   public Topology {
     Usage.require(!stores.isEmpty(), "a cluster needs at least one store");
     Usage.require(shards >= 1 && shards <= 4096, "--shards must be from 1 to 4096");
+    shardsByStore.forEach(
+        (store, count) -> {
+          Usage.require(
+              stores.contains(store), "--shards-of names " + store + ", which --stores does not");
+          Usage.require(count >= 1 && count <= 4096, "--shards-of must be from 1 to 4096");
+        });
     Usage.require(replicas >= 1 && replicas <= 9, "--replicas must be from 1 to 9");
     Usage.require(
         gateways == null || (gateways >= 1 && gateways <= 1000),
@@ -28,7 +36,11 @@ public record Topology(
     Usage.require(relays == null || (relays >= 0 && relays <= 64), "--relays must be from 0 to 64");
   }
 
+  int shardsOf(String store) {
+    return shardsByStore.getOrDefault(store, shards);
+  }
+
   public static Topology of(List<String> stores, int shards, int replicas, int gateways) {
-    return new Topology(stores, shards, replicas, gateways, null, null, null, List.of());
+    return new Topology(stores, shards, Map.of(), replicas, gateways, null, null, null, List.of());
   }
 }

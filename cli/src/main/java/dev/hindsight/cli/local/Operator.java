@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Operator implements AutoCloseable {
   private static final long REPORT_TIMEOUT_MILLIS = 1_500;
 
+  /** A command that has just started makes its TLS handshakes slowly, and one after another. */
+  private static final long HANDSHAKE_MILLIS = 40;
+
   private final ClusterConfig config;
   private final Path layoutFile;
   private final NettyNetwork network;
@@ -52,11 +55,13 @@ public final class Operator implements AutoCloseable {
   /** Asks all the nodes at once. */
   public Map<String, NodeReport> reports(List<String> nodes) {
     Map<String, CompletableFuture<NodeReport>> asked = new LinkedHashMap<>();
+    long timeoutMillis =
+        REPORT_TIMEOUT_MILLIS + (config.tls() ? HANDSHAKE_MILLIS * nodes.size() : 0);
     for (String node : nodes) {
       asked.put(
           node,
           network
-              .call(node, Service.NODE, NodeControl.Request.REPORT.encode(), REPORT_TIMEOUT_MILLIS)
+              .call(node, Service.NODE, NodeControl.Request.REPORT.encode(), timeoutMillis)
               .thenApply(NodeReport::decode)
               .exceptionally(_ -> NodeReport.UNREACHABLE));
     }

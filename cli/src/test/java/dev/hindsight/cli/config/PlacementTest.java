@@ -81,6 +81,17 @@ class PlacementTest {
   }
 
   @Test
+  void aLargeClusterGetsRelaysAndAStoreItsOwnNumberOfShards() {
+    Topology topology =
+        new Topology(STORES, 1, Map.of(STORES.getFirst(), 4), 3, 48, null, null, null, List.of());
+    ClusterConfig config = place(topology, 90, 3);
+    assertEquals(
+        List.of(4, 1, 1, 1), config.stores().stream().map(store -> store.shards().size()).toList());
+    assertEquals(3, config.nodesWith(Role.RELAY).size());
+    config.nodesWith(Role.RELAY).forEach(node -> assertEquals(List.of(Role.RELAY), node.roles()));
+  }
+
+  @Test
   void tooFewNodesForTheCopiesIsRefused() {
     assertEquals(
         "3 replicas need as many nodes, but there are only 2",
