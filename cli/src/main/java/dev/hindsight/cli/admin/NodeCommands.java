@@ -24,6 +24,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -115,7 +117,7 @@ final class NodeCommands {
       name = "replace",
       description = {
         "Put an empty node in the place of a dead one, of any role. It fills itself from its peers.",
-        "Locally, the old folder is moved to replaced/."
+        "Locally, its old files are moved to replaced/."
       })
   static final class Replace extends ChangeCommand {
     @Parameters(paramLabel = "NAME")
@@ -137,13 +139,22 @@ final class NodeCommands {
         Path old = cluster.process(name).folder();
         if (Files.exists(old)) {
           Path kept = Files.createDirectories(cluster.folder().resolve("replaced"));
-          Files.move(old, kept.resolve(name + "." + Instant.now().toEpochMilli()));
+          moveContents(old, kept.resolve(name + "." + Instant.now().toEpochMilli()));
         }
         cluster.start(name);
         changer.awaitReady(name, 0);
         System.out.println(name + " is ready.");
       } else {
         machine.put(changer, name, node.roles());
+      }
+    }
+
+    /** The folder itself stays, since it may be a mounted disk, whose lost+found is not ours. */
+    private static void moveContents(Path folder, Path target) throws IOException {
+      try (Stream<Path> entries = Files.list(folder)) {
+        for (Path entry : entries.filter(path -> !path.endsWith("lost+found")).toList()) {
+          FileUtils.moveToDirectory(entry.toFile(), target.toFile(), true);
+        }
       }
     }
   }

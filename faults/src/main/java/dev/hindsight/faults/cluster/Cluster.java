@@ -219,6 +219,7 @@ public final class Cluster implements AutoCloseable {
       Programs.run("rm", "-rf", files(node).path(), backup(node).path(), clockFile(node));
       Files.deleteIfExists(folder.resolve(node + ".img"));
     }
+    Programs.run("rm", "-rf", folder.resolve("replaced"));
   }
 
   @Override

@@ -42,6 +42,8 @@ record LayoutChanges(
       change("drop-replica", store, "--shard", number, "--on", voter);
     } else {
       stopped.add(voter);
+      cluster.kill(List.of(voter));
+      change("replace", voter);
       change("restart", voter);
     }
   }
