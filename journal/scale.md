@@ -6,7 +6,7 @@
 
 **Problem.** Each busy gateway ran its own snapshot rounds to a majority and got every commit record from each member that
 it asked. Members bounded that by pacing, so a query's wait grew with the number of gateways. This is arithmetic,
-not something seen on real machines: 18 gateways were the most that we had.
+not something seen on real machines.
 
 `LedgerLoad`, with 112 clients in one process, 30,000 snapshots and 1,500 commits a second, for 20 s after 50 s of warm-up.
 The 32 cores were crowded by other work, so only the members' CPU says much.
@@ -23,6 +23,10 @@ the members. They counted it as one more reader and slowed the relays too, which
 counted apart. The last row's failures, which include the warm-up, were not traced. **That relays lower latency has not been
 shown**; both ways remain, under `--relays`.
 
+On real machines, 57 gateways ran with three relays only, so there is no pair to compare. The median query took 14 ms there, against 12 ms
+with 18 gateways and no relay. The members were still half busy at 2,500 queries a second, far more than three readers explain. Either gateways often
+fall back to them, since 15 ms is little on that network, or replicas' look-ups are the load. A count of direct rounds would tell.
+
 A relay is a role of its own rather than a gateway's second job, because its delay is that of 16 gateways' queries. It sends only
 changes. A gateway that needs a whole catalog, or whose copy is ahead of the relay's answer, does a direct round, which
 already handles both.
@@ -38,3 +42,23 @@ as the load's patience lasts, and that is 60 s. The next load, in 72 requests, w
 
 A deployed node had no soft heap limit. Replicas held 1.85 GB of heap on a 4 GB machine, with 0.5 GB available. With
 a soft limit of half the heap, the fullest had 1.0 GB available.
+
+## A merge's swap stopped a shard
+
+After the load, 15% of queries failed on the largest store for minutes. A thread dump showed its timeline's lock held. A merge links its output
+outside the lock, then links under it whatever came meanwhile, which is normally a few small deltas. On one core the first part took so long
+that a whole load could arrive; that this is what happened is our reading of the code. The swap now goes round again until no segment has come. The next cluster
+answered normally, but it also had that store in four shards, and no test forces the race.
+
+## Smaller things
+
+- `cluster status` called all 118 nodes unreachable from one slow machine, twelve times running, while two others saw them. We put that down to 118 cold TLS
+  handshakes in 1.5 s, and the wait now grows with the nodes. It was checked from another machine only.
+- `rebalance` copied one shard at a time. It now starts all copies first.
+- Ten machines got the serial collector with huge pages, to compare. Their CPU did not stand out from the others', within the spread between processors.
+  An eleventh, with the largest shard, grew to 3.5 GB and stalled in paging. ZGC stays.
+- A gateway's Java threads took 1.7 ms a query at the peak on both clusters, nearly four times what they take on the 32-core machine. TLS, a fifth still
+  in the compiler, and small packets are the visible differences. Holding flushes and native TLS were not tried here.
+- Several runs were lost because a driver needs up to a minute to prepare at 300 million edges, and stops if it misses `--start-at`. That left
+  the 48 machines with one driver of three, so their true peak is not known.
+- At 5,000 queries a second, some seconds had a p99 of 200 to 700 ms with no fault. The cause was not found.
