@@ -59,6 +59,27 @@ several blocks. On 6 million edges, with both builds running at once on a busy m
 took 916 to 1,256 ns mapped and 899 to 1,213 ns copied. The price is memory that the kernel cannot
 reclaim, so copies have a budget, and the hole remains for segments past it.
 
+## The runs
+
+The first 26 runs with a verdict had 103 fault minutes, on commits from 0580493 to just after 1e508cd. Ten failed.
+
+| Seeds | Check | Cause | Same seed on 93cdde7 |
+|---|---|---|---|
+| 1, 2, 4 | Explicit | The checker read `code`, not `outcome` | 1 and 2 pass; 4 not repeated |
+| 1, 2 | Prompt | Seven writes took 15 to 18 s on a cold cluster; perhaps the accept queue, below | Pass, though nodes now run without C2 |
+| 6 | Prompt, Available, Recovers | Jena's class initialisation | Not repeated |
+| 200, 203 | Available | Queries during `cluster split` | Not repeated |
+| 201 | Recovers | `cluster replace` could not rename a mount point. The fault was first changed to avoid it; now the files are moved, and the fault is back. | Passes |
+| 202, 204 | Exact | Damage to mapped segments | Not repeated |
+| 601 | Prompt | A write waited out the ledger's retries | That episode passes; an earlier one fails |
+
+On 93cdde7, seeds 601 and 803 broke Prompt in their first seconds, at a load average near 90 on 16 cores. In 601
+the cold gateways logged no query over 5 s, while clients waited up to 14.6 s. Latencies were in two groups, about 1 s
+and about 10 s, and the slow ones ended roughly in order of arrival. That points to the accept queue: Netty takes 16
+connections in a turn of the loop, and a request's deadline and admission begin only once it is read. Since 248cb40 a
+turn takes all that wait. In the first 10 s of seed 601, the slowest query fell from 14.6 to 5.6 s and the slowest write
+from 19.9 to 11.8 s. That is one run, on a less busy machine, so it does not prove the fix.
+
 ## Wrong guesses
 
 - Files to damage were first drawn evenly, and most hits fell on the many spare files of bulk loads.
