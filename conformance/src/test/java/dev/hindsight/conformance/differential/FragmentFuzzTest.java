@@ -152,7 +152,7 @@ class FragmentFuzzTest {
   private static byte[] withMutatedPlan(byte[] open, Random random) {
     Decoder in = new Decoder(open);
     Encoder out = new Encoder();
-    for (int field = 0; field < 8; field++) {
+    for (int field = 0; field < 9; field++) {
       out.number(in.number());
     }
     out.fixed(in.fixed() ^ random.nextLong()).fixed(in.fixed());
