@@ -35,3 +35,6 @@ The seeds that are known run every time.
 
 A rerun of 180,896 cases had two wrong answers, both with an ordered subquery inside EXISTS that selects an outer
 variable. Substituting there means running the subquery once for each outer row, which no operator does yet.
+
+A second million, on other seeds, had eight wrong answers against the first's 24. Seven are of that kind. The eighth was
+new: a plain subquery is flattened, but reported only the variables that it binds, so an outer binding reached its filter.

@@ -53,6 +53,10 @@ class QueryEngineTest {
     check("SELECT ?n ?m { ?d :p ?n OPTIONAL { ?d :q ?m OPTIONAL { ?d :r ?n } } }", "1 -");
     check("SELECT ?m { ?d :p ?n OPTIONAL { ?d :q ?m FILTER(?n > 0) } }", "2");
     check("SELECT ?n { ?d :p ?n { ?d :q ?m FILTER(!BOUND(?n)) } }", "1");
+    check("SELECT ?m { ?d :p ?n OPTIONAL { ?e :q ?m { SELECT ?n { FILTER(!BOUND(?n)) } } } }", "2");
+    check(
+        "SELECT ?m { ?d :p ?n { OPTIONAL { ?e :q ?m { SELECT ?n { FILTER(!BOUND(?n)) } } } } }",
+        "2");
     check("SELECT ?n { ?d :p ?n MINUS { ?e :q ?m } }", "1");
     check("SELECT ?n { ?d :p ?n FILTER NOT EXISTS { ?e :q ?m } }");
     check("SELECT ?n { VALUES ?d { :a UNDEF } ?d :p ?n }", "1", "1");

@@ -49,7 +49,7 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
 
   Variables project(Slots slots) {
     return new Variables(
-        certain.and(slots), possible.and(slots), possible.and(slots), nodes.and(slots));
+        certain.and(slots), possible.and(slots), mentioned.and(slots), nodes.and(slots));
   }
 
   /** Works these out for algebra, each piece once. */
