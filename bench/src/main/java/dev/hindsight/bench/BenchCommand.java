@@ -47,7 +47,10 @@ import picocli.CommandLine.Spec;
       GainCommand.class,
       ThrashCommand.class,
       StalenessCommand.class,
-      ContentionCommand.class
+      ContentionCommand.class,
+      FailoverCommand.class,
+      SurgeCommand.class,
+      HeavyCommand.class
     })
 public final class BenchCommand {
   @Spec @Nullable CommandSpec spec;

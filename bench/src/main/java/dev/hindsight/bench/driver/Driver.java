@@ -83,6 +83,10 @@ public final class Driver implements AutoCloseable {
     return endpoints;
   }
 
+  public Traffic traffic() {
+    return traffic;
+  }
+
   public Processes processes() {
     return processes;
   }

@@ -108,7 +108,13 @@ public final class Endpoint {
 
   /** The text at a path beside the query path. */
   public String get(String relative) throws IOException {
+    return request("GET", relative);
+  }
+
+  /** The response to a request without a body, to a path beside the query path. */
+  public String request(String method, String relative) throws IOException {
     HttpURLConnection connection = open(address.resolve(relative));
+    connection.setRequestMethod(method);
     connection.setReadTimeout(QUERY_MILLIS);
     connection.setRequestProperty("Accept", "*/*");
     return new String(response(connection), UTF_8);

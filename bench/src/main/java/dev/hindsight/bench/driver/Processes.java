@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
 
 /** The server's processes on this machine, and the CPU time that they have used. */
 public final class Processes {
-  private record Node(ProcessHandle process, String role, Set<String> stores) {}
+  /** A process, with its roles joined by plus signs. */
+  public record Node(String name, ProcessHandle process, String role, Set<String> stores) {}
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<URI> gateways = new ArrayList<>();
@@ -31,7 +32,7 @@ public final class Processes {
     ProcessHandle process =
         ProcessHandle.of(pid)
             .orElseThrow(() -> new IllegalArgumentException("no process has the id " + pid));
-    nodes.add(new Node(process, "server", Set.of()));
+    nodes.add(new Node("process " + pid, process, "server", Set.of()));
   }
 
   /** Adds the gateways and the running nodes in the output of {@code cluster status --json}. */
@@ -52,9 +53,14 @@ public final class Processes {
       Set<String> stores = new HashSet<>(node.path("shards").findValuesAsText("store"));
       if (node.path("pid").asLong() > 0) {
         ProcessHandle.of(node.path("pid").asLong())
-            .ifPresent(process -> nodes.add(new Node(process, role, stores)));
+            .ifPresent(
+                process -> nodes.add(new Node(node.path("name").asText(), process, role, stores)));
       }
     }
+  }
+
+  public List<Node> nodes() {
+    return nodes;
   }
 
   public List<URI> gateways() {
