@@ -43,24 +43,9 @@ public final class KeyFilters {
     boolean mayHold(int shard, long termHash);
   }
 
-  private static final class Held {
-    final KeyFilter filter;
-    final long capacity;
-    long added;
-
-    /**
-     * The first version for which it is a superset. It stays at the maximum until it has arrived.
-     */
-    volatile long since = Long.MAX_VALUE;
-
-    Held(long capacity) {
-      this.capacity = capacity;
-      filter = new KeyFilter(KeyFilter.wordsFor(capacity));
-    }
-  }
-
   /** By shard. */
-  private record Place(AtomicReferenceArray<@Nullable Held> filters, AtomicIntegerArray waste) {
+  private record Place(
+      AtomicReferenceArray<@Nullable HeldFilter> filters, AtomicIntegerArray waste) {
     Place(int shards) {
       this(new AtomicReferenceArray<>(shards), new AtomicIntegerArray(shards));
     }
@@ -74,6 +59,7 @@ public final class KeyFilters {
 
   private final Network network;
   private final Map<Term, Places> byPredicate = new ConcurrentHashMap<>();
+  private final Covers covers = new Covers();
   private volatile @Nullable Catalog heard;
   private long bytes;
 
@@ -89,6 +75,7 @@ public final class KeyFilters {
       return;
     }
     heard = after;
+    covers.changed(change, after);
     if (change instanceof CommitRecord record) {
       for (CommitRecord.Effect effect : record.effects()) {
         Places places = effect.inserts() ? byPredicate.get(effect.predicate()) : null;
@@ -102,12 +89,18 @@ public final class KeyFilters {
   /** Must be told when changes were missed. */
   public synchronized void jumped(Catalog to) {
     heard = to;
+    covers.jumped(to);
     byPredicate.clear();
     bytes = 0;
   }
 
   public synchronized long bytesHeld() {
-    return bytes;
+    return bytes + covers.bytesHeld();
+  }
+
+  /** The other proofs that history calls for, which hear of commits through this. */
+  Covers covers() {
+    return covers;
   }
 
   Probe probe(Term predicate, boolean subjects, long version) {
@@ -115,10 +108,10 @@ public final class KeyFilters {
     if (places == null) {
       return Probe.NONE;
     }
-    AtomicReferenceArray<@Nullable Held> filters = places.of(subjects).filters;
+    AtomicReferenceArray<@Nullable HeldFilter> filters = places.of(subjects).filters;
     return (shard, termHash) -> {
-      Held held = shard < filters.length() ? filters.get(shard) : null;
-      return held == null || version < held.since || held.filter.mayHold(termHash);
+      HeldFilter held = shard < filters.length() ? filters.get(shard) : null;
+      return held == null || !held.lacks(termHash, version);
     };
   }
 
@@ -145,37 +138,37 @@ public final class KeyFilters {
               : Math.min(counts.objects().distinct(), counts.triples() / siblings);
       if (waste > keys / KEYS_PER_WASTED_REQUEST) {
         place.waste.set(shard.id(), 0);
-        fetch(predicate, subjects, shard, keys + keys / 8 + 256);
+        fetch(predicate, subjects, shard, keys);
       }
     }
   }
 
-  private synchronized void fetch(Term predicate, boolean subjects, Shard shard, long capacity) {
+  private synchronized void fetch(Term predicate, boolean subjects, Shard shard, long keys) {
     Catalog catalog = requireNonNull(heard);
     Places places = byPredicate.get(predicate);
-    int words = KeyFilter.wordsFor(capacity);
-    if (places == null || words > KeyFilter.MAX_WORDS || bytes + 8L * words > MAX_BYTES) {
+    if (places == null || !HeldFilter.fits(keys, MAX_BYTES - bytes)) {
       return;
     }
     Place place = places.of(subjects);
     if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
       return;
     }
-    Held held = new Held(capacity);
+    HeldFilter held = new HeldFilter(keys);
     place.filters.set(shard.id(), held);
-    bytes += 8L * words;
+    bytes += held.bytes();
     String node = shard.voters().get(ThreadLocalRandom.current().nextInt(shard.voters().size()));
     network
         .call(
             node,
             Service.KEY_FILTER,
-            KeyFilterService.request(catalog, shard.id(), predicate, subjects, words),
+            KeyFilterService.request(
+                catalog, shard.id(), predicate, subjects, held.filter().words()),
             FETCH_MILLIS)
-        .thenAccept(held.filter::addAll)
+        .thenAccept(held.filter()::addAll)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                held.since = catalog.version();
+                held.holdsFrom(catalog.version());
               } else {
                 drop(place, shard.id(), held);
               }
@@ -205,19 +198,15 @@ public final class KeyFilters {
   }
 
   private void add(Place place, int shard, long hash) {
-    Held held = shard < place.filters.length() ? place.filters.get(shard) : null;
-    if (held != null && !held.filter.mayHold(hash)) {
-      held.filter.add(hash);
-      // A filter this full lets too much through, and is fetched again at a better size.
-      if (++held.added > held.capacity) {
-        drop(place, shard, held);
-      }
+    HeldFilter held = shard < place.filters.length() ? place.filters.get(shard) : null;
+    if (held != null && !held.take(hash)) {
+      drop(place, shard, held);
     }
   }
 
-  private synchronized void drop(Place place, int shard, @Nullable Held held) {
+  private synchronized void drop(Place place, int shard, @Nullable HeldFilter held) {
     if (held != null && place.filters.compareAndSet(shard, held, null)) {
-      bytes = Math.max(0, bytes - 8L * held.filter.words());
+      bytes = Math.max(0, bytes - held.bytes());
     }
   }
 }

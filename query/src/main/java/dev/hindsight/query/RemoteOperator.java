@@ -44,6 +44,7 @@ final class RemoteOperator implements Operator {
     final TupleSet keys = new TupleSet(fragment.keys().length);
     final Table rows = new Table(tableSlots);
     final List<Sent> pending = new ArrayList<>();
+    boolean mayLackStores;
     int unreadKeys;
     long bytes;
   }
@@ -53,6 +54,7 @@ final class RemoteOperator implements Operator {
   private final byte[] fragmentBytes;
   private final Router router;
   private final boolean defaultAsNamed;
+  private final boolean isCoverable;
 
   /** The key's number, from 1, then the outputs. */
   private final int[] tableSlots;
@@ -68,6 +70,7 @@ final class RemoteOperator implements Operator {
     fragment = dispatch.fragment();
     fragmentBytes = fragment.toBytes();
     router = new Router(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
+    isCoverable = Long.bitCount(dispatch.stores()) > 1 && router.bindsSubject();
     tableSlots =
         IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs()))
             .toArray();
@@ -75,17 +78,17 @@ final class RemoteOperator implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    ask((QueryRun) run, memory(run), input, -1L);
+    ask((QueryRun) run, memory(run), input, -1L, true);
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    return join((QueryRun) run, input, -1L, sink);
+    return join((QueryRun) run, input, -1L, true, sink);
   }
 
-  private boolean join(QueryRun run, Batch input, long stores, Sink sink) {
+  private boolean join(QueryRun run, Batch input, long stores, boolean covered, Sink sink) {
     Memory memory = memory(run);
-    Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores));
+    Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores, covered));
     Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
     List<Sent> pending = memory.pending;
     if (pending.isEmpty()) {
@@ -108,6 +111,11 @@ final class RemoteOperator implements Operator {
     }
     if (!complete) {
       forget(run, memory);
+      if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
+        // Page by page, a row is left to the first store that holds it, so all must be asked.
+        pending.forEach(sent -> sent.call.close());
+        return join(run, input, stores, false, sink);
+      }
       return stream(run, memory, pages, keyed, unkeyed);
     }
     remember(run, memory, pages);
@@ -130,8 +138,12 @@ final class RemoteOperator implements Operator {
     run.release(memory.bytes);
   }
 
-  /** Sends the keys that are new, and returns each row's key number. */
-  private int[] ask(QueryRun run, Memory memory, Batch input, long stores) {
+  /**
+   * Sends the keys that are new, and returns each row's key number.
+   *
+   * @param covered whether to leave out the stores that {@link Covers} allows
+   */
+  private int[] ask(QueryRun run, Memory memory, Batch input, long stores, boolean covered) {
     int first = memory.keys.size();
     int[][] columns = input.columns(fragment.keys());
     int[] numbers = new int[input.size()];
@@ -144,7 +156,12 @@ final class RemoteOperator implements Operator {
           defaultAsNamed
               ? new Dataset(null, run.query().dataset().defaultGraphs())
               : run.query().dataset();
-      List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset);
+      Covers.Probe covers =
+          covered && isCoverable
+              ? run.federation().filters().covers().probe(run.query(), dispatch.route())
+              : Covers.Probe.NONE;
+      memory.mayLackStores |= covers != Covers.Probe.NONE;
+      List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset, covers);
       boolean overlaps =
           !fragment.distinct()
               && targets.size() > 1
@@ -242,16 +259,41 @@ final class RemoteOperator implements Operator {
     }
     run.count(dispatch.firstItem(), memory.unreadKeys, 0);
     memory.unreadKeys = 0;
-    memory.pending.clear();
     Batch rows = new Batch(columns, total);
     if (overlaps && answering > 1) {
       TupleSet seen = new TupleSet(columns.length);
       rows = rows.where(row -> seen.addIfNew(columns, row));
+      if (isCoverable && rows.size() < total) {
+        noteRepeats(run, memory.pending, pages, rows.size());
+      }
     }
+    memory.pending.clear();
     memory.rows.addAll(rows.columns(), rows.size());
     long bytes = Table.bytes(columns.length, rows.size());
     memory.bytes += bytes;
     run.reserve(bytes);
+  }
+
+  /** Tells history if one store gave all the distinct rows, and others only some of them again. */
+  private void noteRepeats(QueryRun run, List<Sent> calls, List<List<Page>> pages, int distinct) {
+    int[] rowsByStore = new int[Long.SIZE - Long.numberOfLeadingZeros(dispatch.stores())];
+    for (int i = 0; i < calls.size(); i++) {
+      for (Page page : pages.get(i)) {
+        rowsByStore[calls.get(i).call.shard().store()] += page.rows();
+      }
+    }
+    int covering = -1;
+    long repeating = 0;
+    for (int store = 0; store < rowsByStore.length; store++) {
+      if (rowsByStore[store] == distinct) {
+        covering = store;
+      } else if (rowsByStore[store] > 0) {
+        repeating |= 1L << store;
+      }
+    }
+    if (covering >= 0) {
+      run.federation().filters().covers().repeated(run, dispatch.route(), repeating, covering);
+    }
   }
 
   private boolean stream(
@@ -343,7 +385,6 @@ final class RemoteOperator implements Operator {
   /** Those of another operator's rows that none of some stores holds. */
   private Batch withoutHeld(
       QueryRun run, RemoteOperator source, TupleSet keys, Batch found, long stores) {
-    int origin = fragment.slots() - 1;
     int[][] columns = new int[fragment.slots()][];
     for (int i = 0; i < source.fragment.keys().length; i++) {
       int[] values = keys.column(i);
@@ -353,11 +394,19 @@ final class RemoteOperator implements Operator {
     for (int i = 1; i < source.tableSlots.length; i++) {
       columns[source.tableSlots[i]] = found.columns()[i];
     }
-    boolean[] held = new boolean[found.size()];
+    boolean[] held = matched(run, new Batch(columns, found.size()), stores);
+    return found.where(row -> !held[row]);
+  }
+
+  /** For each row, whether one of some stores has a match. Nothing is remembered. */
+  boolean[] matched(QueryRun run, Batch rows, long stores) {
+    int origin = fragment.slots() - 1;
+    boolean[] held = new boolean[rows.size()];
     join(
         run,
-        new Batch(columns, found.size()).numbered(origin),
+        rows.numbered(origin),
         stores,
+        false,
         matches -> {
           for (int row = 0; row < matches.size(); row++) {
             held[matches.value(origin, row) - 1] = true;
@@ -367,6 +416,6 @@ final class RemoteOperator implements Operator {
     if (run.existing(this) instanceof Memory memory) {
       forget(run, memory);
     }
-    return found.where(row -> !held[row]);
+    return held;
   }
 }

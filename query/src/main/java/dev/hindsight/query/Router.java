@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which shards each key of a fragment goes to. It leaves one out only on proof: the subject
- * hashes elsewhere, the store has no term of that namespace there, or a key filter lacks the term.
+ * hashes elsewhere, the store has no term of that namespace there, a key filter lacks the term, or
+ * another store that is asked says all that it would.
  */
 final class Router {
   /** The keys that go to one shard, by their numbers. */
@@ -88,7 +89,8 @@ final class Router {
    * Routes the keys from {@code first} on, among some stores. Targets come in the order of their
    * stores.
    */
-  List<Target> route(QueryRun run, TupleSet keys, int first, long among, Dataset dataset) {
+  List<Target> route(
+      QueryRun run, TupleSet keys, int first, long among, Dataset dataset, Covers.Probe covers) {
     Catalog catalog = run.query().catalog();
     Layout layout = catalog.layout();
     long candidates = stores & among & run.query().stores();
@@ -148,6 +150,9 @@ final class Router {
       if (graphs.id(key) != Terms.UNBOUND) {
         mask &= homes(catalog, List.of(terms.term(graphs.id(key))));
       }
+      if (subject != Terms.UNBOUND && covers != Covers.Probe.NONE) {
+        mask = covers.needed(mask, terms.hash(subject));
+      }
       for (; mask != 0; mask &= mask - 1) {
         int store = Long.numberOfTrailingZeros(mask);
         List<Shard> shards = layout.shardsOf(store);
@@ -184,6 +189,11 @@ final class Router {
         run.federation().filters().wasted(predicate, false, shard);
       }
     }
+  }
+
+  /** Whether each key names its subject. */
+  boolean bindsSubject() {
+    return pattern != null && isBound(pattern.subject());
   }
 
   private KeyFilters.Probe filter(QueryRun run, Place place, boolean subjects) {

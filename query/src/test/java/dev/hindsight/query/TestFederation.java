@@ -86,18 +86,39 @@ public final class TestFederation implements Network, AutoCloseable {
 
   /** Inserts into a store, which must be the home of the quads' graphs. */
   public void insert(int store, Collection<Quad> quads) {
+    write(store, quads, true);
+  }
+
+  public void delete(int store, Collection<Quad> quads) {
+    write(store, quads, false);
+  }
+
+  private void write(int store, Collection<Quad> quads, boolean insert) {
     CommitRecordBuilder builder = CommitRecord.builder();
     Map<Shard, List<Quad>> byShard =
         quads.stream()
             .collect(
                 Collectors.groupingBy(
                     quad -> catalog.layout().shardFor(store, quad.subject().hash())));
-    byShard.forEach((shard, own) -> own.forEach(quad -> builder.insert(shard, quad)));
+    byShard.forEach(
+        (shard, own) ->
+            own.forEach(
+                quad -> {
+                  if (insert) {
+                    builder.insert(shard, quad);
+                  } else {
+                    builder.delete(shard, quad.subject(), quad.predicate(), quad.object());
+                  }
+                }));
     CommitRecord record = builder.build(new WriteId(catalog.version(), 0, 0));
     catalog = catalog.apply(record);
     byShard.forEach(
         (shard, own) ->
-            shards.get(shard.id()).apply(catalog.version(), Change.of(List.of(), List.of(), own)));
+            shards
+                .get(shard.id())
+                .apply(
+                    catalog.version(),
+                    Change.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
     listeners.forEach(listener -> listener.accept(record, catalog));
   }
 

@@ -52,6 +52,15 @@ final class Cardinalities {
     return closed ? Math.clamp(Math.pow(matches, 0.75), 1e-3, 1) : matches;
   }
 
+  /** The mean number of a pattern's triples that a store has for a term that it holds. */
+  double degreeInAStore(Item item, Pattern pattern, boolean subject) {
+    Counts counts = tally(item, pattern).counts();
+    return Math.max(
+        1,
+        (double) counts.triples()
+            / (double) Math.max(1, (subject ? counts.subjects() : counts.objects()).distinct()));
+  }
+
   /** The flow after a pattern, with the origins of the variables that it binds. */
   Flow after(Item item, Pattern pattern, Flow flow, double fanOut) {
     Counts counts = tally(item, pattern).counts();

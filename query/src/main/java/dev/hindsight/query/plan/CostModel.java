@@ -68,7 +68,7 @@ final class CostModel {
                   cardinalities.fanOut(item, pattern, flow, keys));
       double probes = flow.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
-      micros += joins ? 0 : dispatch(item, pattern, keys, keyCount);
+      micros += joins ? 0 : dispatch(item, pattern, keys, keyCount, fetched);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
     } else {
       next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);
@@ -99,22 +99,43 @@ final class CostModel {
         effect.nested);
   }
 
-  /** The cost of sending keys: to one shard of each store if they have the subject, else to all. */
-  private double dispatch(Item item, Pattern pattern, Slots keys, double keyCount) {
-    boolean routed =
-        !(pattern.subject() instanceof Operand.Variable) || keys.has(pattern.subject());
+  /**
+   * The cost of sending keys: to one shard of each store if they have the subject, else to all. Key
+   * filters keep back those that a shard does not hold, and so whole requests.
+   */
+  private double dispatch(Item item, Pattern pattern, Slots keys, double keyCount, double fetched) {
+    boolean bySubject = isKey(pattern.subject(), keys);
+    long stores = sources.of(item.id());
+    double passing = 1;
+    if (estimates.filtersKeys()
+        && pattern.fixedPredicate() != null
+        && (bySubject || isKey(pattern.object(), keys))) {
+      // A filter knows one end, so a check of both is sent wherever its subject is held.
+      double holders =
+          bySubject && isKey(pattern.object(), keys)
+              ? 1
+              : Math.max(
+                  Math.min(1, fetched),
+                  fetched / cardinalities.degreeInAStore(item, pattern, bySubject));
+      passing = Math.min(1, holders / Math.max(1, Long.bitCount(stores)));
+    }
     double requests = 0;
     double copies = 0;
-    for (long rest = sources.of(item.id()); rest != 0; rest &= rest - 1) {
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
       int shards = sources.layout().shardsOf(Long.numberOfTrailingZeros(rest)).size();
-      requests += routed ? Math.min(shards, keyCount) : shards * Math.min(1, keyCount);
-      copies += routed ? 1 : shards;
+      double chance = bySubject ? passing / shards : passing;
+      requests += shards * (keyCount < 1 ? keyCount * chance : 1 - Math.pow(1 - chance, keyCount));
+      copies += shards * chance;
     }
     return Math.min(1, requests) * Work.ROUND_MICROS
         + requests * Work.REQUEST_MICROS
         + keyCount
             * (copies * keys.size() * Work.KEY_MICROS
                 + Math.max(0, copies - 1) * Work.PROBE_MICROS);
+  }
+
+  private static boolean isKey(Operand place, Slots keys) {
+    return !(place instanceof Operand.Variable) || keys.has(place);
   }
 
   private long signature(Item item, Flow flow) {

@@ -10,4 +10,9 @@ public interface Estimates {
    * and subqueries. The fan-out of an OPTIONAL or a UNION follows from its parts.
    */
   double fanOut(Step step, double fromCatalog);
+
+  /** Whether keys go only to stores that hold them, as key filters see to under learning. */
+  default boolean filtersKeys() {
+    return this != CATALOG;
+  }
 }
