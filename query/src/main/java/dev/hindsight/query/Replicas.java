@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
   private static final int LOYALTY = 8;
+  private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
   private static final long MIRROR_PENALTY = 1L << 20;
   private static final long SLOW_PENALTY = 1L << 25;
@@ -191,6 +193,19 @@ final class Replicas {
       return allowed;
     }
 
+    /**
+     * Each copy in use costs a connection and probes, so of many, only the voters and a few are.
+     */
+    private List<String> nearest(List<String> copies, Shard shard) {
+      List<String> sorted =
+          copies.stream().sorted(Comparator.comparingInt(network::distance)).toList();
+      return Stream.concat(
+              sorted.stream().limit(NEAREST_COPIES),
+              sorted.stream().filter(shard.voters()::contains))
+          .distinct()
+          .toList();
+    }
+
     private Copies order(Shard shard) {
       List<String> home = new ArrayList<>(shard.voters());
       List<String> mirrors = new ArrayList<>();
@@ -204,12 +219,13 @@ final class Replicas {
       Collections.rotate(
           home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
       Collections.rotate(mirrors, preference);
+      List<String> near = nearest(home, shard);
       return new Copies(
-          Stream.concat(home.stream(), mirrors.stream())
+          Stream.concat(near.stream(), mirrors.stream())
               .limit(Long.SIZE - 1)
               .map(name -> nodes.computeIfAbsent(name, Node::new))
               .toArray(Node[]::new),
-          home.size());
+          near.size());
     }
   }
 

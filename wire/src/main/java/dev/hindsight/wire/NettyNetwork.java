@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Network} over sockets. It owns the node's event loops, which HTTP shares. */
@@ -30,6 +31,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final List<Switchboard> boards = new ArrayList<>();
   private final IdentityHashMap<EventExecutor, Switchboard> boardsByLoop = new IdentityHashMap<>();
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+  private volatile ToIntFunction<String> distances = _ -> 0;
   private volatile boolean closed;
 
   /**
@@ -81,6 +83,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public boolean sharesMachine(String node) {
     return addresses.get(node) instanceof Address.Unix;
+  }
+
+  /** Says how far away each node is. See {@link #distance}. */
+  public void measureBy(ToIntFunction<String> newDistances) {
+    distances = newDistances;
+  }
+
+  @Override
+  public int distance(String node) {
+    return distances.applyAsInt(node);
   }
 
   @Override

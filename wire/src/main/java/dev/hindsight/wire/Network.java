@@ -29,6 +29,11 @@ public interface Network {
     return false;
   }
 
+  /** How far away a node is. Only the order means anything, and 0 is the nearest. */
+  default int distance(String node) {
+    return 0;
+  }
+
   /** Sends a request that has no reply, and may be lost. */
   void tell(String node, Service service, byte[] request);
 

@@ -20,6 +20,7 @@ final class TopologyOptions {
           "--ledgers",
           "--planners",
           "--relays",
+          "--cells",
           "--mirror");
 
   @Option(
@@ -58,6 +59,12 @@ final class TopologyOptions {
   @Nullable Integer relays;
 
   @Option(
+      names = "--cells",
+      paramLabel = "N",
+      description = "Divides gateways and replica nodes into groups that each hold all the data.")
+  int cells;
+
+  @Option(
       names = "--mirror",
       paramLabel = "STORE=OTHER",
       description = "Has OTHER's nodes keep a read-only copy of STORE. Repeatable.")
@@ -73,6 +80,7 @@ final class TopologyOptions {
         ledgers,
         planners,
         relays,
+        cells,
         mirrors.stream().map(ClusterConfig.Mirror::parse).toList());
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,9 +9,15 @@ import dev.hindsight.catalog.LayoutChange;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The file {@code cluster.json}. Stores and mirrors are those that the cluster was born with: from
@@ -18,6 +25,7 @@ import java.util.Map;
  *
  * @param id tells this cluster's nodes from any other's
  * @param tls whether nodes use the credentials that lie beside the file
+ * @param cells groups of nodes whose gateways ask their own replicas first
  */
 public record ClusterConfig(
     int format,
@@ -26,13 +34,16 @@ public record ClusterConfig(
     @JsonProperty(required = true) Settings settings,
     List<StoreConfig> stores,
     List<Mirror> mirrors,
-    List<NodeConfig> nodes) {
+    List<NodeConfig> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> cells) {
   public static final String FILE_NAME = "cluster.json";
   static final int FORMAT = 1;
 
-  /** A store, with the voters of each of its shards. */
+  /** A store, with the voters of each of its shards, and the followers of each if there are any. */
   public record StoreConfig(
-      @JsonProperty(required = true) String name, List<List<String>> shards) {}
+      @JsonProperty(required = true) String name,
+      List<List<String>> shards,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> followers) {}
 
   /** The nodes of {@code host} keep a read-only copy of {@code store}. */
   public record Mirror(String store, String host) {
@@ -74,6 +85,40 @@ public record ClusterConfig(
     return nodesWith(role).stream().map(NodeConfig::name).toList();
   }
 
+  /** From a node of a cell, 0 to that cell, 1 to the rest of its zone, and otherwise 2. */
+  public ToIntFunction<String> distancesFrom(String name) {
+    Map<String, Integer> near = new HashMap<>();
+    for (List<String> cell : cells) {
+      if (cell.contains(name)) {
+        String zone = node(name).zone();
+        nodes.stream()
+            .filter(node -> Objects.equals(zone, node.zone()))
+            .forEach(node -> near.put(node.name(), 1));
+        cell.forEach(member -> near.put(member, 0));
+      }
+    }
+    return other -> near.getOrDefault(other, 2);
+  }
+
+  /**
+   * A zone's gateways are dealt out over its relays, or over all if it has none. Those of one relay
+   * have different second choices.
+   */
+  public List<String> relaysOf(NodeConfig gateway) {
+    List<String> all = namesWith(Role.RELAY);
+    if (all.isEmpty() || !gateway.has(Role.GATEWAY)) {
+      return List.of();
+    }
+    Predicate<String> inZone = name -> Objects.equals(gateway.zone(), node(name).zone());
+    Predicate<String> near = all.stream().anyMatch(inZone) ? inZone : _ -> true;
+    int place = namesWith(Role.GATEWAY).stream().filter(near).toList().indexOf(gateway.name());
+    List<String> relays = new ArrayList<>(all.stream().filter(near).toList());
+    Collections.rotate(relays, place);
+    Collections.rotate(relays.subList(1, relays.size()), place / relays.size());
+    all.stream().filter(near.negate()).forEach(relays::add);
+    return relays;
+  }
+
   public List<URI> gateways() {
     return nodesWith(Role.GATEWAY).stream()
         .map(node -> URI.create((tls ? "https://" : "http://") + node.httpAddress()))
@@ -84,6 +129,15 @@ public record ClusterConfig(
     Layout layout = Layout.EMPTY;
     for (StoreConfig store : stores) {
       layout = layout.with(new LayoutChange.AddStore(store.name(), store.shards()));
+      Usage.require(
+          store.followers().size() <= store.shards().size(),
+          "store " + store.name() + " lists followers for more shards than it has");
+      int first = layout.shards().size() - store.shards().size();
+      for (int shard = 0; shard < store.followers().size(); shard++) {
+        for (String node : store.followers().get(shard)) {
+          layout = layout.with(new LayoutChange.AddFollower(first + shard, node));
+        }
+      }
     }
     for (Mirror mirror : mirrors) {
       layout = layout.with(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
@@ -92,7 +146,7 @@ public record ClusterConfig(
   }
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-    return new ClusterConfig(format, id, tls, settings, stores, mirrors, newNodes);
+    return new ClusterConfig(format, id, tls, settings, stores, mirrors, newNodes, cells);
   }
 
   /** Adds the node, or puts it in the place of its namesake. */
@@ -104,6 +158,6 @@ public record ClusterConfig(
   }
 
   public ClusterConfig withSettings(Settings newSettings) {
-    return new ClusterConfig(format, id, tls, newSettings, stores, mirrors, nodes);
+    return new ClusterConfig(format, id, tls, newSettings, stores, mirrors, nodes, cells);
   }
 }

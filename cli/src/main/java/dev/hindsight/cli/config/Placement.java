@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,17 @@ public final class Placement {
     final Set<Role> roles = EnumSet.noneOf(Role.class);
     final Set<String> groups = new HashSet<>();
     int load;
+    int copies;
 
     Slot(Site site) {
       this.site = site;
+    }
+
+    Slot take(Role role, String group) {
+      roles.add(role);
+      groups.add(group);
+      load += weight(role);
+      return this;
     }
   }
 
@@ -63,15 +72,11 @@ public final class Placement {
     placement.spread(Role.LEDGER, or(topology.ledgers(), ledgers));
     placement.spread(Role.RELAY, or(topology.relays(), relays));
     placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));
+    List<List<Slot>> cells = placement.cells(topology.cells());
     List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
     for (String store : topology.stores()) {
-      List<List<String>> shards = new ArrayList<>();
-      for (int shard = 0; shard < topology.shardsOf(store); shard++) {
-        shards.add(
-            placement.spread(
-                Role.REPLICA, topology.replicas(), store, replicaPrefix(store, shard)));
-      }
-      stores.add(new ClusterConfig.StoreConfig(store, shards));
+      stores.add(
+          cells.isEmpty() ? placement.spread(store, topology) : inCells(store, topology, cells));
     }
     List<NodeConfig> nodes = new ArrayList<>();
     for (Slot slot : placement.slots) {
@@ -87,7 +92,8 @@ public final class Placement {
             settings,
             stores,
             topology.mirrors(),
-            nodes);
+            nodes,
+            cells.stream().map(Placement::names).toList());
     config.firstLayout();
     return config;
   }
@@ -101,6 +107,70 @@ public final class Placement {
     return given == null ? otherwise : given;
   }
 
+  private ClusterConfig.StoreConfig spread(String store, Topology topology) {
+    List<List<String>> shards = new ArrayList<>();
+    for (int shard = 0; shard < topology.shardsOf(store); shard++) {
+      shards.add(spread(Role.REPLICA, topology.replicas(), store, replicaPrefix(store, shard)));
+    }
+    return new ClusterConfig.StoreConfig(store, shards, List.of());
+  }
+
+  /** Deals out the gateways and the nodes with no role, within zones if there are few enough. */
+  private List<List<Slot>> cells(int count) {
+    List<List<Slot>> cells = Stream.<List<Slot>>generate(ArrayList::new).limit(count).toList();
+    if (count == 0) {
+      return cells;
+    }
+    List<String> zones = slots.stream().map(slot -> slot.site.zone()).distinct().toList();
+    int groups = zones.size() <= count ? zones.size() : 1;
+    for (Set<Role> roles : List.of(Set.<Role>of(), Set.of(Role.GATEWAY))) {
+      for (int group = 0; group < groups; group++) {
+        int cell = group;
+        for (Slot slot : slots) {
+          if (slot.roles.equals(roles) && zones.indexOf(slot.site.zone()) % groups == group) {
+            cells.get(cell).add(slot);
+            cell = cell + groups < count ? cell + groups : group;
+          }
+        }
+      }
+      Usage.require(
+          cells.stream().noneMatch(List::isEmpty),
+          "each of the " + count + " cells needs a node that has no other role, for its replicas");
+    }
+    return cells;
+  }
+
+  /** Gives each cell one copy of each shard. Those that do not vote follow. */
+  private static ClusterConfig.StoreConfig inCells(
+      String store, Topology topology, List<List<Slot>> cells) {
+    List<List<String>> voters = new ArrayList<>();
+    List<List<String>> followers = new ArrayList<>();
+    for (int shard = 0; shard < topology.shardsOf(store); shard++) {
+      List<Slot> holders = new ArrayList<>();
+      for (List<Slot> cell : cells) {
+        Slot holder =
+            cell.stream()
+                .filter(slot -> !slot.roles.contains(Role.GATEWAY))
+                .min(Comparator.comparingInt(slot -> slot.copies))
+                .orElseThrow();
+        holder.copies++;
+        holders.add(holder);
+      }
+      List<Slot> voting = new ArrayList<>();
+      while (voting.size() < topology.replicas()) {
+        voting.add(best(holders, voting, store).take(Role.REPLICA, store));
+      }
+      holders.removeAll(voting);
+      voters.add(names(voting));
+      followers.add(names(holders));
+    }
+    return new ClusterConfig.StoreConfig(store, voters, followers);
+  }
+
+  private static List<String> names(List<Slot> slots) {
+    return slots.stream().map(slot -> slot.site.name()).toList();
+  }
+
   private void spread(Role role, int count) {
     spread(role, count, role.toString(), role + "-");
   }
@@ -111,13 +181,10 @@ public final class Placement {
         "%d %ss need as many nodes, but there are only %d".formatted(count, role, slots.size()));
     List<Slot> chosen = new ArrayList<>();
     while (chosen.size() < count) {
-      Slot slot = packed ? best(chosen, group) : fresh(namePrefix + (chosen.size() + 1));
-      slot.roles.add(role);
-      slot.groups.add(group);
-      slot.load += weight(role);
-      chosen.add(slot);
+      Slot slot = packed ? best(slots, chosen, group) : fresh(namePrefix + (chosen.size() + 1));
+      chosen.add(slot.take(role, group));
     }
-    return chosen.stream().map(slot -> slot.site.name()).toList();
+    return names(chosen);
   }
 
   private Slot fresh(String name) {
@@ -125,11 +192,11 @@ public final class Placement {
     return slots.getLast();
   }
 
-  private Slot best(List<Slot> chosen, String group) {
+  private static Slot best(List<Slot> candidates, List<Slot> chosen, String group) {
     Map<String, Long> byZone =
         chosen.stream()
             .collect(Collectors.groupingBy(slot -> slot.site.zone(), Collectors.counting()));
-    return slots.stream()
+    return candidates.stream()
         .filter(slot -> !chosen.contains(slot))
         .min(
             Comparator.<Slot>comparingLong(slot -> byZone.getOrDefault(slot.site.zone(), 0L))

@@ -50,6 +50,7 @@ public record Secrets(Path folder) {
         config.tls() ? Credentials.read(authority(), certificate(), key()) : null;
     NettyNetwork network = new NettyNetwork(config.id(), self, loops, credentials);
     config.nodes().forEach(node -> network.locate(node.name(), Address.parse(node.address())));
+    network.measureBy(config.distancesFrom(self));
     return network;
   }
 }

@@ -14,6 +14,7 @@ public record Topology(
     @Nullable Integer ledgers,
     @Nullable Integer planners,
     @Nullable Integer relays,
+    int cells,
     List<ClusterConfig.Mirror> mirrors) {
 
   public Topology {
@@ -34,6 +35,7 @@ public record Topology(
     Usage.require(
         planners == null || (planners >= 1 && planners <= 64), "--planners must be from 1 to 64");
     Usage.require(relays == null || (relays >= 0 && relays <= 64), "--relays must be from 0 to 64");
+    Usage.require(cells == 0 || cells >= replicas, "--cells must be at least --replicas");
   }
 
   int shardsOf(String store) {
@@ -41,6 +43,7 @@ public record Topology(
   }
 
   public static Topology of(List<String> stores, int shards, int replicas, int gateways) {
-    return new Topology(stores, shards, Map.of(), replicas, gateways, null, null, null, List.of());
+    return new Topology(
+        stores, shards, Map.of(), replicas, gateways, null, null, null, 0, List.of());
   }
 }

@@ -98,7 +98,7 @@ public final class Node {
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
     LedgerClient ledger =
-        keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER), relays()));
+        keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network);
     }
@@ -117,18 +117,6 @@ public final class Node {
     network.serve(Service.NODE, new NodeControl(this::report));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     return keep(AddressWatch.start(self, network, ledger)).displaced();
-  }
-
-  /** Gateways are dealt out over the relays. Those of one relay have different second choices. */
-  private List<String> relays() {
-    int place = config.namesWith(Role.GATEWAY).indexOf(self.name());
-    List<String> relays = new ArrayList<>(config.namesWith(Role.RELAY));
-    if (place < 0 || relays.isEmpty()) {
-      return List.of();
-    }
-    Collections.rotate(relays, place);
-    Collections.rotate(relays.subList(1, relays.size()), place / relays.size());
-    return relays;
   }
 
   private int defaultLoops() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,12 +84,47 @@ class PlacementTest {
   @Test
   void aLargeClusterGetsRelaysAndAStoreItsOwnNumberOfShards() {
     Topology topology =
-        new Topology(STORES, 1, Map.of(STORES.getFirst(), 4), 3, 48, null, null, null, List.of());
+        new Topology(
+            STORES, 1, Map.of(STORES.getFirst(), 4), 3, 48, null, null, null, 0, List.of());
     ClusterConfig config = place(topology, 90, 3);
     assertEquals(
         List.of(4, 1, 1, 1), config.stores().stream().map(store -> store.shards().size()).toList());
     assertEquals(3, config.nodesWith(Role.RELAY).size());
     config.nodesWith(Role.RELAY).forEach(node -> assertEquals(List.of(Role.RELAY), node.roles()));
+  }
+
+  private static ClusterConfig inCells(int cells, int nodes) {
+    return place(
+        new Topology(STORES, 3, Map.of(), 3, 24, null, null, 6, cells, List.of()), nodes, 3);
+  }
+
+  @Test
+  void aGatewayHasEveryShardOnceInItsOwnCellAndZone() {
+    ClusterConfig config = inCells(6, 60);
+    Layout layout = config.firstLayout();
+
+    for (NodeConfig gateway : config.nodesWith(Role.GATEWAY)) {
+      var distances = config.distancesFrom(gateway.name());
+      for (Shard shard : layout.shards()) {
+        assertEquals(
+            List.of(0, 1, 2, 2, 2, 2),
+            shard.nodes().stream().map(distances::applyAsInt).sorted().toList());
+        assertEquals(
+            3, shard.voters().stream().map(voter -> config.node(voter).zone()).distinct().count());
+      }
+      assertEquals(gateway.zone(), config.node(config.relaysOf(gateway).getFirst()).zone());
+    }
+    config
+        .cells()
+        .forEach(
+            cell ->
+                assertEquals(
+                    1, cell.stream().map(name -> config.node(name).zone()).distinct().count()));
+  }
+
+  @Test
+  void aCellWithNoRoomForReplicasIsRefused() {
+    assertThrows(HindsightException.class, () -> inCells(6, 40));
   }
 
   @Test
