@@ -45,9 +45,11 @@ import picocli.CommandLine.Spec;
       GoodputCommand.class,
       LadderCommand.class,
       GainCommand.class,
+      LearningCommand.class,
       ThrashCommand.class,
       StalenessCommand.class,
       ContentionCommand.class,
+      OutageCommand.class,
       FailoverCommand.class,
       SurgeCommand.class,
       HeavyCommand.class

@@ -26,6 +26,7 @@ final class ContentionCommand extends ScenarioCommand {
 
   @Override
   Ready prepare(Driver driver) {
-    return load -> Contention.run(driver, workload(), load.lasting(0, seconds), progress());
+    return (load, targets) ->
+        Contention.run(driver, workload(), load.lasting(0, seconds), targets, progress());
   }
 }

@@ -4,10 +4,9 @@ import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
-import dev.hindsight.bench.report.Summary;
+import dev.hindsight.bench.scenario.Gain;
+import dev.hindsight.bench.scenario.Targets;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,38 +42,14 @@ final class GainCommand extends DrivingCommand {
     if (rounds < 1) {
       throw new IllegalArgumentException("--rounds must be at least 1");
     }
-    List<Report> reports = new ArrayList<>();
+    Targets targets = new Targets(out());
+    Load learning = load(0, Math.max(1, clients / 8), 0, Math.max(1, learnSeconds));
     if (learnSeconds > 0) {
-      reports.add(driver.run(load(0, Math.max(1, clients / 8), 0, learnSeconds), progress()));
+      BenchCommand.requireCorrect(List.of(driver.run(learning, progress())));
     }
-    Load peak = load(0, clients, 2, seconds);
-    double[] gains = new double[rounds];
-    for (int round = 0; round < rounds; round++) {
-      Report baseline = measure(driver, peak.withBaseline(1), "baseline");
-      Report learned = measure(driver, peak, "learned");
-      reports.addAll(List.of(baseline, learned));
-      gains[round] = learned.throughput() / baseline.throughput();
-    }
-    publish(reports.getLast(), new Chart("The last run with learning", reports.getLast()));
-    Arrays.sort(gains);
-    out()
-        .printf(
-            "Learning gain: %.2f (the median; rounds from %.2f to %.2f)%n",
-            gains[(rounds - 1) / 2], gains[0], gains[rounds - 1]);
-    return reports;
-  }
-
-  private Report measure(Driver driver, Load load, String planner) {
-    Report report = driver.run(load, (_, _) -> {});
-    double cpu = report.serverCpuMillisPerQuery();
-    out()
-        .printf(
-            "%-8s %,8.0f/s %s%s%n",
-            planner,
-            report.throughput(),
-            Summary.line(report.queries()),
-            cpu > 0 ? ", %.3f ms CPU each".formatted(cpu) : "")
-        .flush();
-    return report;
+    boolean hostile = shapesFolder == null && workloadOptions.name.equals("hostile");
+    Report last = new Gain(driver, targets).run(load(0, clients, 2, seconds), rounds, hostile);
+    publish(last, new Chart("The last run with learning", last));
+    return targets.conclude();
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.scenario.Result;
+import dev.hindsight.bench.scenario.Targets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,10 +26,10 @@ abstract class ScenarioCommand extends DrivingCommand {
 
   /** A scenario whose arguments have been checked. */
   interface Ready {
-    Result run(Load load) throws IOException;
+    Result run(Load load, Targets targets) throws IOException;
   }
 
-  abstract Ready prepare(Driver driver);
+  abstract Ready prepare(Driver driver) throws IOException;
 
   @Override
   List<Report> drive(Driver driver) throws IOException {
@@ -37,14 +38,18 @@ abstract class ScenarioCommand extends DrivingCommand {
     }
     Ready scenario = prepare(driver);
     Load load = load(rate, 0, 0, Math.max(1, learnSeconds));
-    Report learning = driver.run(load, progress());
-    BenchCommand.requireCorrect(List.of(learning));
-    Result result = scenario.run(load);
+    BenchCommand.requireCorrect(List.of(driver.run(beforehand(load), progress())));
+    Targets targets = new Targets(out());
+    Result result = scenario.run(load, targets);
     if (svg == null) {
       svg = Path.of(requireNonNull(spec).name() + ".svg");
     }
     publish(result.report(), result.chart());
-    result.findings().forEach(out()::println);
-    return List.of(result.report());
+    return targets.conclude();
+  }
+
+  /** What is sent before the scenario. */
+  Load beforehand(Load load) {
+    return load;
   }
 }

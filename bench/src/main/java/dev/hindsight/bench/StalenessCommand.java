@@ -16,8 +16,8 @@ final class StalenessCommand extends ScenarioCommand {
       names = "--phase",
       paramLabel = "TIME",
       converter = Seconds.class,
-      description = "From the load to the delete, and from that to the end. Default: 45s.")
-  int phaseSeconds = 45;
+      description = "Traffic from the start of each bulk write. Default: 30s.")
+  int phaseSeconds = 30;
 
   @Override
   ModelTraffic.Options trafficOptions() {
@@ -27,6 +27,6 @@ final class StalenessCommand extends ScenarioCommand {
   @Override
   Ready prepare(Driver driver) {
     Staleness staleness = new Staleness(driver, workload());
-    return load -> staleness.run(load, phaseSeconds, progress());
+    return (load, targets) -> staleness.run(load, phaseSeconds, targets, progress());
   }
 }

@@ -22,6 +22,6 @@ final class ThrashCommand extends ScenarioCommand {
   Ready prepare(Driver driver) {
     Thrash thrash =
         new Thrash(driver, workload(), mirror != null ? mirror : workload().mirrors().getFirst());
-    return load -> thrash.run(load, progress());
+    return (load, targets) -> thrash.run(load, targets, progress());
   }
 }

@@ -13,8 +13,10 @@ import java.util.stream.Stream;
 final class Controls {
   private final Decisions decisions;
   private final Guard guard;
+  private final Peers peers;
 
-  Controls(Decisions decisions, Guard guard) {
+  Controls(Decisions decisions, Guard guard, Peers peers) {
+    this.peers = peers;
     this.decisions = decisions;
     this.guard = guard;
   }
@@ -43,7 +45,7 @@ final class Controls {
 
   private Decision decide(Decision decision) {
     guard.decide(decision);
-    guard.tellOthers();
+    peers.flush();
     return decision;
   }
 

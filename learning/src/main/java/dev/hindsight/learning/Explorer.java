@@ -63,6 +63,11 @@ final class Explorer {
     this.guard = guard;
   }
 
+  /** The CPU time that the calling thread has used. */
+  static double threadMicros() {
+    return THREADS.getCurrentThreadCpuTime() / 1e3;
+  }
+
   void onTraffic(Cell cell, double micros) {
     double saved = cell.selected().isLearned() ? cell.study.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
@@ -112,10 +117,10 @@ final class Explorer {
 
   private void search(Cell cell) {
     Selection selection = cell.selected();
-    long start = THREADS.getCurrentThreadCpuTime();
+    double start = threadMicros();
     cell.fanOuts = Map.copyOf(cell.study.history.steps());
     Choices candidate = Candidates.next(cell, selection, selector.beliefs(cell));
-    double planningMicros = (THREADS.getCurrentThreadCpuTime() - start) / 1e3;
+    double planningMicros = threadMicros() - start;
     if (candidate == null || selection.pinned()) {
       missed(cell, planningMicros);
       return;

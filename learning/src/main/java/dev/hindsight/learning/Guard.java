@@ -2,12 +2,9 @@ package dev.hindsight.learning;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Encoder;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.PreparedPlan;
-import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,15 +25,14 @@ final class Guard {
   private static final int BACKLOG_PER_TRIAL = 4;
   private static final int MAX_WAITING = 16_384;
 
-  private final Network network;
-  private final List<String> gateways;
+  private final Peers peers;
   private final Function<String, @Nullable KnownShape> shapes;
   private final Decisions decisions;
   private final Selector selector;
   private final Laboratory laboratory;
   private final LogClient log;
   private final LinkedHashSet<Cell> waiting = new LinkedHashSet<>();
-  private final Encoder news = new Encoder();
+
   private int running;
   private long adoptions;
   private long renewals;
@@ -44,15 +40,13 @@ final class Guard {
   private long lapses;
 
   Guard(
-      Network network,
-      List<String> gateways,
+      Peers peers,
       Function<String, @Nullable KnownShape> shapes,
       Decisions decisions,
       Selector selector,
       Laboratory laboratory,
       LogClient log) {
-    this.network = network;
-    this.gateways = gateways.stream().sorted().toList();
+    this.peers = peers;
     this.shapes = shapes;
     this.decisions = decisions;
     this.selector = selector;
@@ -83,7 +77,7 @@ final class Guard {
     }
   }
 
-  /** Starts the trials that are due, and sends the other gateways the news. */
+  /** Starts the trials that are due. */
   void advance() {
     for (Iterator<Cell> cells = waiting.iterator(); cells.hasNext() && running < room(); ) {
       Cell cell = cells.next();
@@ -91,16 +85,6 @@ final class Guard {
         cells.remove();
         check(cell);
       }
-    }
-  }
-
-  void tellOthers() {
-    if (news.size() > 0) {
-      byte[] message = news.toBytes();
-      news.clear();
-      gateways.stream()
-          .filter(gateway -> !gateway.equals(network.self()))
-          .forEach(gateway -> network.tell(gateway, Service.GUARD, message));
     }
   }
 
@@ -177,9 +161,9 @@ final class Guard {
   /** Owners' turns are spread over the window, and the other gateways follow one by one. */
   private double turn(Cell cell) {
     int hash = cell.shape.id.hashCode();
-    int rank = Math.floorMod(gateways.indexOf(network.self()) - hash, Math.max(1, gateways.size()));
+    double rank = peers.rank(hash);
     double stagger = Math.floorMod(hash + 37 * cell.key, 100) * 0.0075;
-    return rank == 0 ? stagger : stagger + 0.1 + 0.15 * rank / gateways.size();
+    return rank == 0 ? stagger : stagger + 0.1 + 0.15 * rank;
   }
 
   private void check(Cell cell) {
@@ -227,7 +211,7 @@ final class Guard {
 
   /** The log hears of renewals too, so that one which has lost everything gets the plans back. */
   private void announce(Decision decision) {
-    decision.write(news);
+    peers.announce(decision);
     log.append(decision);
   }
 }

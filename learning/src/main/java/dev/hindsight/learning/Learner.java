@@ -3,7 +3,6 @@ package dev.hindsight.learning;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.learning.history.Decision;
@@ -50,7 +49,9 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_PER_FOLD = 8;
-  private static final int TICKS_PER_EXCHANGE = 2;
+  private static final int LEAST_TICKS_PER_EXCHANGE = 2;
+  private static final int MOST_TICKS_PER_EXCHANGE = 12;
+  private static final int GATEWAYS_PER_TICK = 8;
   private static final double UNKNOWN_SHAPE_MICROS = 1_000;
 
   private final ScheduledExecutorService thread =
@@ -78,6 +79,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private final Explorer explorer;
   private final Intake intake;
   private final Controls controls;
+  private final Peers peers;
+
+  /** Many gateways each call less often, so that planners get about as many calls as from few. */
+  private final int ticksPerExchange;
+
   private volatile Map<String, Number> metrics = Map.of();
   private long ticks = -1;
 
@@ -92,18 +98,16 @@ public final class Learner implements QueryRunner, AutoCloseable {
     log = new LogClient(planners, network, thread, this::hearFromLog);
     selector = new Selector(decisions, log::fanOuts, planning);
     laboratory = new Laboratory(engine, loops, snapshots, thread, log);
+    ticksPerExchange =
+        Math.clamp(
+            gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
+    peers = new Peers(network, gateways);
     guard =
         new Guard(
-            network,
-            gateways,
-            shapes.policy()::getIfPresentQuietly,
-            decisions,
-            selector,
-            laboratory,
-            log);
+            peers, shapes.policy()::getIfPresentQuietly, decisions, selector, laboratory, log);
     explorer = new Explorer(laboratory, selector, guard);
     intake = new Intake(log, decisions, explorer, guard);
-    controls = new Controls(decisions, guard);
+    controls = new Controls(decisions, guard, peers);
   }
 
   /**
@@ -276,9 +280,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
     return CompletableFuture.supplyAsync(
         () -> {
-          for (Decoder in = new Decoder(message); in.hasMore(); ) {
-            guard.hear(Decision.read(in), true);
-          }
+          peers.hear(message).forEach(decision -> guard.hear(decision, true));
           return new byte[0];
         },
         thread);
@@ -288,8 +290,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
     try {
       drain(++ticks % TICKS_PER_FOLD == 0);
       guard.advance();
-      guard.tellOthers();
-      if (ticks % TICKS_PER_EXCHANGE == 0 && !log.isSettled()) {
+      peers.flush();
+      if (ticks % ticksPerExchange == 0 && !log.isSettled()) {
         log.exchange(System.nanoTime());
       }
       metrics = measure();
@@ -320,6 +322,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
     values.put(
         "hindsight_samples_shed_total",
         counts.shed() + recorders.stream().mapToLong(Recorder::shed).sum());
+    values.put(
+        "hindsight_samples_shed_whole_total",
+        counts.shedWhole() + recorders.stream().mapToLong(Recorder::shedWhole).sum());
+    values.put("hindsight_learning_cpu_seconds_total", Explorer.threadMicros() / 1e6);
     values.put("hindsight_samples_waiting", counts.waiting());
     values.put("hindsight_trial_runs_total", laboratory.runs());
     values.put("hindsight_trial_work_seconds_total", laboratory.spentMicros() / 1e6);

@@ -20,6 +20,7 @@ final class Recorder {
   private IdentityHashMap<Selection, Fold> folds = new IdentityHashMap<>();
   private long produced;
   private long shed;
+  private long shedWhole;
 
   /** A run of the selected plan that finished. */
   synchronized void finished(
@@ -52,6 +53,7 @@ final class Recorder {
       whole.add(observation);
     } else {
       shed++;
+      shedWhole++;
     }
   }
 
@@ -73,5 +75,9 @@ final class Recorder {
 
   synchronized long shed() {
     return shed;
+  }
+
+  synchronized long shedWhole() {
+    return shedWhole;
   }
 }

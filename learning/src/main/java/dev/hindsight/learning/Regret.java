@@ -38,9 +38,16 @@ final class Regret {
   private static final int ATTEMPTS = 90;
   private static final double BASELINE_CUT_OFF = 200;
 
+  /** A class as it stood when the search was asked for. */
+  private record Subject(Cell cell, Selection selection, long queries) {
+    double micros() {
+      return queries * selection.forecast().mean();
+    }
+  }
+
   /** Mean work of a run, in microseconds. */
   private record Finding(
-      Cell cell,
+      Subject subject,
       double chosen,
       double baseline,
       double best,
@@ -50,9 +57,10 @@ final class Regret {
 
   private final Laboratory laboratory;
   private final Selector selector;
-  private final ArrayDeque<Cell> remaining;
+  private final ArrayDeque<Subject> remaining;
   private final List<Finding> findings = new ArrayList<>();
   private final long allQueries;
+  private final double allMicros;
   private final long endNanos;
 
   Regret(Laboratory laboratory, Selector selector, Collection<KnownShape> shapes, int seconds) {
@@ -67,11 +75,11 @@ final class Regret {
         shapes.stream()
             .flatMap(shape -> shape.cells.values().stream())
             .filter(cell -> !cell.study.panel.isEmpty())
-            .sorted(
-                Comparator.comparingDouble(
-                    cell -> -cell.study.queries * cell.selected().forecast().mean()))
+            .map(cell -> new Subject(cell, cell.selected(), cell.study.queries))
+            .sorted(Comparator.comparingDouble(Subject::micros).reversed())
             .collect(Collectors.toCollection(ArrayDeque::new));
-    allQueries = remaining.stream().mapToLong(cell -> cell.study.queries).sum();
+    allQueries = remaining.stream().mapToLong(Subject::queries).sum();
+    allMicros = remaining.stream().mapToDouble(Subject::micros).sum();
   }
 
   CompletableFuture<Map<String, Object>> start() {
@@ -81,15 +89,15 @@ final class Regret {
   }
 
   private CompletableFuture<Boolean> work() {
-    Cell cell = remaining.poll();
-    if (cell == null || System.nanoTime() - endNanos > 0) {
+    Subject subject = remaining.poll();
+    if (subject == null || System.nanoTime() - endNanos > 0) {
       return CompletableFuture.completedFuture(true);
     }
-    Selection selection = cell.selected();
+    Cell cell = subject.cell();
     List<Study.Recent> panel = cell.study.shuffledPanel();
-    List<Choices> proven = Candidates.proven(cell, selection).toList();
+    List<Choices> proven = Candidates.proven(cell, cell.selected()).toList();
     return laboratory
-        .measure(cell, trial -> search(trial, cell, selection, proven, panel))
+        .measure(cell, trial -> search(trial, subject, proven, panel))
         .thenCompose(
             outcome -> {
               Optional.ofNullable(outcome.result()).ifPresent(findings::add);
@@ -98,7 +106,9 @@ final class Regret {
   }
 
   private Finding search(
-      Trial trial, Cell cell, Selection selection, List<Choices> proven, List<Study.Recent> panel) {
+      Trial trial, Subject subject, List<Choices> proven, List<Study.Recent> panel) {
+    Cell cell = subject.cell();
+    Selection selection = subject.selection();
     double chosen = total(trial, selection.plan(), panel, Double.POSITIVE_INFINITY);
     double baseline =
         selection.isLearned()
@@ -132,7 +142,7 @@ final class Regret {
     Estimates learned =
         selector.beliefs(cell).given(List.copyOf(history.steps().values())).likeliest();
     return new Finding(
-        cell,
+        subject,
         chosen / runs,
         baseline / runs,
         best / runs,
@@ -173,21 +183,25 @@ final class Regret {
     report.put("classesSearched", findings.size());
     report.put("shareOfQueries", weighted(_ -> 1) / Math.max(1, allQueries));
     report.put(
+        "shareOfWork",
+        findings.stream().mapToDouble(found -> found.subject().micros()).sum()
+            / Math.max(1, allMicros));
+    report.put(
         "worst",
         findings.stream()
             .sorted(
                 Comparator.comparingDouble(
-                    found -> (found.best() - found.chosen()) * found.cell().study.queries))
+                    found -> (found.best() - found.chosen()) * found.subject().queries()))
             .limit(20)
             .map(
                 found ->
                     Reports.object(
                         "shape",
-                        found.cell().shape.id,
+                        found.subject().cell().shape.id,
                         "class",
-                        Cell.describe(found.cell().key),
+                        Cell.describe(found.subject().cell().key),
                         "queries",
-                        found.cell().study.queries,
+                        found.subject().queries(),
                         "chosenMicros",
                         Math.round(found.chosen()),
                         "baselineMicros",
@@ -201,9 +215,9 @@ final class Regret {
                         "bestPredictedMicros",
                         Math.round(found.winner().costMicros()),
                         "chosenSteps",
-                        Reports.steps(found.cell().shape.outline, found.inUse(), null),
+                        Reports.steps(found.subject().cell().shape.outline, found.inUse(), null),
                         "bestSteps",
-                        Reports.steps(found.cell().shape.outline, found.winner(), null)))
+                        Reports.steps(found.subject().cell().shape.outline, found.winner(), null)))
             .toList());
     return report;
   }
@@ -211,7 +225,7 @@ final class Regret {
   private double weighted(ToDoubleFunction<Finding> value) {
     double sum =
         findings.stream()
-            .mapToDouble(found -> value.applyAsDouble(found) * found.cell().study.queries)
+            .mapToDouble(found -> value.applyAsDouble(found) * found.subject().queries())
             .sum();
     return Math.max(Double.MIN_NORMAL, sum);
   }

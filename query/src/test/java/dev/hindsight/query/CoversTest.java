@@ -1,6 +1,7 @@
 package dev.hindsight.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -104,10 +105,7 @@ class CoversTest {
   }
 
   private void learn(long needed) {
-    for (int run = 0; run < 200_000 && check(LOOK_UP) != needed; run++) {
-      Thread.yield();
-    }
-    assertEquals(needed, check(LOOK_UP));
+    assertTrue(IntStream.range(0, 200_000).anyMatch(_ -> check(LOOK_UP) == needed));
   }
 
   /** Compares the answer with that of an engine without history, and gives the stores asked. */

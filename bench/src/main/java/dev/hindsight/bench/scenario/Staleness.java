@@ -4,7 +4,6 @@ import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Loader;
 import dev.hindsight.bench.graph.Slice;
-import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
@@ -28,6 +27,9 @@ import java.util.stream.Collectors;
 public final class Staleness {
   private static final int LOAD_AT = 10;
   private static final int LAST_SECONDS = 10;
+  private static final int RECOVERY_SECONDS = 5;
+  private static final double SLOWEST_MILLIS = 1000;
+  private static final double MOST_REGRET = 1.5;
   private static final String FLIPPED = "flipped";
 
   /** One bulk write, timed in seconds of the run. */
@@ -43,46 +45,49 @@ public final class Staleness {
     this.file = workload.bulkFile();
   }
 
-  /** Runs with so many seconds from the load to the delete, and from the delete to the end. */
-  public Result run(Load load, int phaseSeconds, Driver.Listener progress) throws IOException {
+  /** Runs for so many seconds from the start of the load, and again from that of the delete. */
+  public Result run(Load load, int phaseSeconds, Targets targets, Driver.Listener progress)
+      throws IOException {
     Map<String, String> groups =
         workload.shapes().stream()
             .filter(it -> it.form().equals("flip"))
             .collect(Collectors.toMap(Shape::name, _ -> FLIPPED));
-    CompletableFuture<Long> start = new CompletableFuture<>();
-    CompletableFuture<List<Change>> changes =
-        start.thenApplyAsync(
-            origin ->
-                List.of(
-                    change(origin, LOAD_AT, false), change(origin, LOAD_AT + phaseSeconds, true)),
-            task -> Thread.ofPlatform().daemon().start(task));
-    int end = LOAD_AT + 2 * phaseSeconds;
-    Report report =
-        driver.run(
-            load.lasting(0, end).grouped(groups),
-            (second, tallies) -> {
-              start.complete(System.nanoTime() - TimeUnit.SECONDS.toNanos(second));
-              progress.second(second, tallies);
-            });
-    Chart chart = new Chart("Staleness: a bulk load, then a bulk delete", report);
-    List<String> findings = new ArrayList<>();
-    Tally before = report.during(FLIPPED, 0, LOAD_AT);
-    findings.add("before: flipped shapes have a mean of %.2f ms".formatted(before.meanMillis()));
-    try {
-      int until = LOAD_AT;
-      for (Change change : changes.join()) {
-        until += phaseSeconds;
-        chart.period(change.sent, change.acknowledged, change.name);
-        findings.add(describe(report, change, until));
+    Load phase = load.lasting(0, LOAD_AT + phaseSeconds).grouped(groups);
+    List<Report> reports = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    for (boolean delete : new boolean[] {false, true}) {
+      CompletableFuture<Long> start = new CompletableFuture<>();
+      CompletableFuture<Change> change =
+          start.thenApplyAsync(
+              origin -> change(origin, delete), task -> Thread.ofPlatform().daemon().start(task));
+      reports.add(
+          targets.keep(
+              driver.run(
+                  phase,
+                  (second, tallies) -> {
+                    start.complete(System.nanoTime() - TimeUnit.SECONDS.toNanos(second));
+                    progress.second(second, tallies);
+                  })));
+      try {
+        changes.add(change.join());
+      } catch (CompletionException failed) {
+        throw new IOException("a bulk write failed: " + failed.getMessage(), failed);
       }
-    } catch (CompletionException failed) {
-      throw new IOException("a bulk write failed: " + failed.getMessage(), failed);
+      judge(reports.getLast(), changes.getLast(), phase.seconds(), targets);
+      Regret.search(driver)
+          .judge(MOST_REGRET, phaseSeconds + " s after the " + changes.getLast().name, targets);
     }
-    return new Result(report, chart, findings);
+    Result result = Result.of("Staleness: a bulk load, then a bulk delete", reports);
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      int offset = i * phase.seconds();
+      result.chart().period(offset + change.sent, offset + change.acknowledged, change.name);
+    }
+    return result;
   }
 
-  private Change change(long origin, int second, boolean delete) {
-    Driver.sleepUntil(origin + TimeUnit.SECONDS.toNanos(second));
+  private Change change(long origin, boolean delete) {
+    Driver.sleepUntil(origin + TimeUnit.SECONDS.toNanos(LOAD_AT));
     double sent = (System.nanoTime() - origin) / 1e9;
     driver.bulk().advance();
     try {
@@ -95,26 +100,34 @@ public final class Staleness {
     }
   }
 
-  private static String describe(Report report, Change change, int until) {
+  private static void judge(Report report, Change change, int end, Targets targets) {
     int landed = (int) change.acknowledged;
-    if (landed >= until) {
-      return change.name + ": it took longer than its phase, so give a longer --phase";
+    if (landed >= end) {
+      targets.judge(
+          false, "the " + change.name + " took longer than its phase; give a longer --phase");
+      return;
     }
-    return ("%s of %,d triples in %.1f s: the slowest query took %.0f ms; each second's p99 is within"
-            + " 40 ms: %s; flipped shapes have a mean of %.2f ms in the first 5 s and %.2f ms in the last %d")
-        .formatted(
-            change.name,
-            change.triples,
-            change.acknowledged - change.sent,
-            report.during(Tallies.QUERIES, (int) change.sent, until).millis(100),
-            Result.settling(
-                report,
-                Tallies.QUERIES,
-                landed,
-                until,
-                it -> it.millis(99) <= Report.P99_LIMIT_MILLIS),
-            report.during(FLIPPED, landed, landed + 5).meanMillis(),
-            report.during(FLIPPED, until - LAST_SECONDS, until).meanMillis(),
-            LAST_SECONDS);
+    targets.note(
+        "the %s of %,d triples took %.1f s; flipped shapes had a mean of %.2f ms before, %.2f ms in the next 5 s and %.2f ms at the end"
+            .formatted(
+                change.name,
+                change.triples,
+                change.acknowledged - change.sent,
+                report.during(FLIPPED, 0, LOAD_AT).meanMillis(),
+                report.during(FLIPPED, landed, landed + RECOVERY_SECONDS).meanMillis(),
+                report.during(FLIPPED, end - LAST_SECONDS, end).meanMillis()));
+    Tally since = report.during(Tallies.QUERIES, LOAD_AT, end);
+    targets.judge(
+        since.millis(100) <= SLOWEST_MILLIS,
+        "the slowest query took %.0f ms, and %,d were unanswered"
+            .formatted(since.millis(100), since.unanswered()));
+    int settled = Result.settling(report, Tallies.QUERIES, landed, end, 1, Result::isQuick);
+    targets.judge(
+        settled <= RECOVERY_SECONDS && landed + settled < end,
+        "each second's p99 is within 40 ms from %d s after the %s; from 5 s on, p99 is %.1f ms"
+            .formatted(
+                settled,
+                change.name,
+                report.during(Tallies.QUERIES, landed + RECOVERY_SECONDS, end).millis(99)));
   }
 }

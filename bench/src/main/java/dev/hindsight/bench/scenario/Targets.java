@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Prints whether each target of a stress scenario was met, and keeps the runs behind them. */
+/** Prints whether each target of a scenario was met, and keeps the runs behind them. */
 public final class Targets {
   private final PrintWriter out;
   private final List<Report> reports = new ArrayList<>();

@@ -9,7 +9,6 @@ import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.report.Tally.Count;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.workload.Workload;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +24,9 @@ public final class Thrash {
   private static final int PAUSE_SECONDS = 2;
   private static final int SLOW_FROM = 65;
   private static final int END = 125;
+  private static final int NORMAL_SECONDS = 3;
+  private static final int MOVE_SECONDS = 30;
+  private static final int WINDOW_SECONDS = 3;
   private static final String STORE = "need store";
   private static final String MIRROR = "need mirror";
   private static final String NEITHER = "need neither";
@@ -51,7 +53,7 @@ public final class Thrash {
     }
   }
 
-  public Result run(Load load, Driver.Listener progress) {
+  public Result run(Load load, Targets targets, Driver.Listener progress) {
     Map<String, List<ProcessHandle>> watched = new LinkedHashMap<>();
     watched.put(store, paused());
     watched.put(mirror, driver.processes().holding(mirror));
@@ -84,54 +86,64 @@ public final class Thrash {
     chart.panel("Cores used by each store's processes", cores);
     PAUSES.forEach(start -> chart.period(start, start + PAUSE_SECONDS, "pause"));
     chart.period(SLOW_FROM, END, "ten times slower");
-    return new Result(report, chart, findings(report));
+    judgePauses(targets.keep(report), targets);
+    judgeSlowness(report, targets);
+    return new Result(report, chart);
   }
 
-  private static List<String> findings(Report report) {
+  private static void judgePauses(Report report, Targets targets) {
     int calmEnd = PAUSES.getFirst();
     int pausesEnd = PAUSES.getLast() + PAUSE_SECONDS;
-    List<String> findings = new ArrayList<>();
-    for (String group : List.of(NEITHER, MIRROR, STORE)) {
-      Tally calm = report.during(group, 0, calmEnd);
-      Tally pauses = report.during(group, calmEnd, pausesEnd);
-      if (calm.requests() > 0) {
-        findings.add(
-            "queries that %s: p99 %.1f ms before, %.1f ms over the pauses, %,d unanswered"
-                .formatted(group, calm.millis(99), pauses.millis(99), pauses.unanswered()));
+    // Learning goes on, so some plans change at any time. The pauses must not add to that.
+    Tally calm = report.during(STORE, 0, calmEnd);
+    Tally disturbed = report.during(STORE, calmEnd, pausesEnd + NORMAL_SECONDS);
+    long calmChanges = calm.count(Count.PLAN_CHANGES);
+    double usual = (calmChanges + 2 * Math.sqrt(calmChanges + 1.0)) / Math.max(1, calm.answered());
+    targets.judge(
+        changes(disturbed) <= usual,
+        "plan changes in 1,000 queries that need the store: %.1f before, %.1f over the pauses"
+            .formatted(1000 * changes(calm), 1000 * changes(disturbed)));
+    for (String group : List.of(STORE, MIRROR, NEITHER)) {
+      Tally before = report.during(group, 0, calmEnd);
+      Tally paused = new Tally();
+      PAUSES.forEach(start -> paused.add(report.during(group, start, start + PAUSE_SECONDS + 1)));
+      if (before.requests() > 0) {
+        String figure =
+            "queries that %s: p99 %.1f ms before, %.1f ms in the pauses, %,d unanswered"
+                .formatted(group, before.millis(99), paused.millis(99), paused.unanswered());
+        if (group.equals(STORE)) {
+          targets.note(figure);
+        } else {
+          targets.judge(
+              paused.unanswered() == 0
+                  && paused.millis(99) <= Math.max(Report.P99_LIMIT_MILLIS, before.millis(99)),
+              figure);
+        }
       }
     }
-    findings.add(
-        "plan changes in 1,000 queries: %.2f before, %.2f over the pauses, %.2f in the last 30 s"
-            .formatted(
-                changes(report, 0, calmEnd),
-                changes(report, calmEnd, pausesEnd + 3),
-                changes(report, END - 30, END)));
-    double usualTail =
-        Math.max(
-            Report.P99_LIMIT_MILLIS, 2 * report.during(Tallies.QUERIES, 0, calmEnd).millis(99));
-    findings.add(
-        "after the last pause, each second's p99 is within %.0f ms: %s"
-            .formatted(
-                usualTail,
-                Result.settling(
-                    report,
-                    Tallies.QUERIES,
-                    pausesEnd,
-                    SLOW_FROM,
-                    it -> it.millis(99) <= usualTail)));
-    double usualMedian = 2 * report.during(STORE, 0, calmEnd).millis(50);
-    findings.add(
-        "once the store is slow, its queries' median stays within %.1f ms, twice the usual: %s"
-            .formatted(
-                usualMedian,
-                Result.settling(
-                    report, STORE, SLOW_FROM, END, it -> it.millis(50) <= usualMedian)));
-    return findings;
+    int settled =
+        Result.settling(report, Tallies.QUERIES, pausesEnd, SLOW_FROM, 1, Result::isQuick);
+    targets.judge(
+        settled <= NORMAL_SECONDS,
+        "each second's p99 is within 40 ms from %d s after the last pause".formatted(settled));
   }
 
-  private static double changes(Report report, int first, int end) {
-    Tally tally = report.during(Tallies.QUERIES, first, end);
-    return 1000.0 * tally.count(Count.PLAN_CHANGES) / Math.max(1, tally.answered());
+  /** A query that meets the slow store mostly waits 20 ms or more, so latency shows who answers. */
+  private static void judgeSlowness(Report report, Targets targets) {
+    double usual = 2 * report.during(STORE, 0, PAUSES.getFirst()).millis(75);
+    int settled =
+        Result.settling(
+            report, STORE, SLOW_FROM, END, WINDOW_SECONDS, it -> it.millis(75) <= usual);
+    Tally last = report.during(STORE, SLOW_FROM + MOVE_SECONDS, END);
+    targets.judge(
+        settled <= MOVE_SECONDS,
+        ("from %d s after the store turns slow to the end, three in four of its queries take under %.1f ms,"
+                + " twice the usual; in the last 30 s their p99 is %.1f ms")
+            .formatted(settled, usual, last.millis(99)));
+  }
+
+  private static double changes(Tally tally) {
+    return (double) tally.count(Count.PLAN_CHANGES) / Math.max(1, tally.answered());
   }
 
   /** The mirror's processes may list the store too, and must go on running. */

@@ -23,8 +23,12 @@ public final class LogClient {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long RETRY_NANOS = 2_000_000_000;
 
-  /** Runs by what has become of their samples. */
-  public record Counts(long logged, long shed, long waiting) {}
+  /**
+   * Runs by what has become of their samples.
+   *
+   * @param shedWhole those of the shed that were not in a fold
+   */
+  public record Counts(long logged, long shed, long shedWhole, long waiting) {}
 
   private final Network network;
   private final Executor thread;
@@ -76,8 +80,13 @@ public final class LogClient {
     return links.stream()
         .map(link -> link.outbox.counts())
         .reduce(
-            new Counts(0, 0, 0),
-            (a, b) -> new Counts(a.logged + b.logged, a.shed + b.shed, a.waiting + b.waiting));
+            new Counts(0, 0, 0, 0),
+            (a, b) ->
+                new Counts(
+                    a.logged + b.logged,
+                    a.shed + b.shed,
+                    a.shedWhole + b.shedWhole,
+                    a.waiting + b.waiting));
   }
 
   private final class Link {

@@ -30,6 +30,7 @@ final class Outbox {
   private long offered;
   private long logged;
   private long shed;
+  private long shedWhole;
 
   void offer(Sample sample) {
     boolean isFolded = sample.kind() == Sample.Kind.FOLDED;
@@ -37,7 +38,9 @@ final class Outbox {
     offered += sample.runs().count();
     queue.add(sample);
     if (queue.size() > (isFolded ? MAX_FOLDED : MAX_WHOLE)) {
-      shed += queue.remove().runs().count();
+      long runs = queue.remove().runs().count();
+      shed += runs;
+      shedWhole += isFolded ? 0 : runs;
     }
   }
 
@@ -79,6 +82,6 @@ final class Outbox {
   }
 
   LogClient.Counts counts() {
-    return new LogClient.Counts(logged, shed, offered - logged - shed);
+    return new LogClient.Counts(logged, shed, shedWhole, offered - logged - shed);
   }
 }

@@ -82,7 +82,7 @@ class StatisticsLogTest {
     LogClient writer = client("writer", THREE);
     append(writer, "shape");
     until(writer, writer::isSettled);
-    assertEquals(new LogClient.Counts(8, 0, 0), writer.counts());
+    assertEquals(new LogClient.Counts(8, 0, 0, 0), writer.counts());
 
     start("p1", THREE);
     heard.clear();
@@ -97,12 +97,12 @@ class StatisticsLogTest {
     LogClient writer = client("writer", THREE);
     append(writer, "shape");
     until(writer, () -> true);
-    assertEquals(new LogClient.Counts(0, 0, 8), writer.counts());
+    assertEquals(new LogClient.Counts(0, 0, 0, 8), writer.counts());
 
     start("p2", THREE);
     until(writer, writer::isSettled);
 
-    assertEquals(new LogClient.Counts(8, 0, 0), writer.counts());
+    assertEquals(new LogClient.Counts(8, 0, 0, 0), writer.counts());
   }
 
   @Test
@@ -157,7 +157,7 @@ class StatisticsLogTest {
       outbox.acknowledge(outbox.next());
     }
     assertEquals(
-        new LogClient.Counts(8L * (Outbox.MAX_FOLDED + 1), 16L * Outbox.MAX_FOLDED, 0),
+        new LogClient.Counts(8L * (Outbox.MAX_FOLDED + 1), 16L * Outbox.MAX_FOLDED, 0, 0),
         outbox.counts());
   }
 
