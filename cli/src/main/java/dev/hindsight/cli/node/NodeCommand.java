@@ -43,7 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   /** ZGC fills whatever it is given, which would leave a small machine no room for the data. */
-  private static void limitHeapSoftly() {
+  static void limitHeapSoftly() {
     var machine = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     VMOption.Origin origin = machine.getVMOption(SOFT_LIMIT).getOrigin();
     if (origin == VMOption.Origin.DEFAULT || origin == VMOption.Origin.ERGONOMIC) {
