@@ -70,6 +70,13 @@ abstract class DrivingCommand implements Callable<Integer> {
   int timeoutSeconds = 10;
 
   @Option(
+      names = "--resend-after",
+      paramLabel = "TIME",
+      converter = Seconds.class,
+      description = "Send a query again on another connection if its own is lost or this silent.")
+  int resendSeconds;
+
+  @Option(
       names = "--draws",
       description = "Recurring queries to draw and answer beforehand. Default: 200000.")
   int draws = 200_000;
@@ -108,7 +115,13 @@ abstract class DrivingCommand implements Callable<Integer> {
         shapesFolder != null
             ? new FolderTraffic(shapesFolder)
             : new ModelTraffic(workload(), trafficOptions());
-    var options = new Driver.Options(connections, threads, get, Duration.ofSeconds(timeoutSeconds));
+    var options =
+        new Driver.Options(
+            connections,
+            threads,
+            get,
+            Duration.ofSeconds(timeoutSeconds),
+            Duration.ofSeconds(resendSeconds));
     try (Driver driver = new Driver(endpoints, traffic, server.processes(), options)) {
       BenchCommand.requireCorrect(drive(driver));
     } finally {

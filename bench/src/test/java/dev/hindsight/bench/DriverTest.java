@@ -17,6 +17,9 @@ import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.Traffic;
 import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +101,33 @@ class DriverTest {
 
     assertEquals(Double.POSITIVE_INFINITY, report.queries().millis(50));
     assertFalse(report.sustained());
+  }
+
+  @Test
+  void queriesToASilentGatewayFailUnlessTheyAreResent() throws IOException {
+    judge.fault = Fault.NONE;
+    Load load = new Load(20, 0, 0, 1, 0, 0, true, Map.of());
+    for (Duration resendAfter : List.of(Duration.ZERO, Duration.ofMillis(200))) {
+      var options =
+          new Driver.Options(
+              8, 1, false, Duration.ofSeconds(resendAfter.isZero() ? 1 : 60), resendAfter);
+      try (ServerSocket silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+          Driver driver =
+              new Driver(
+                  List.of(
+                      new Endpoint(
+                          URI.create("http://127.0.0.1:" + silent.getLocalPort()), null, null),
+                      new Endpoint(judge.url(), null, null)),
+                  TRAFFIC,
+                  new Processes(),
+                  options)) {
+        Report report = driver.run(load, (_, _) -> {});
+
+        assertEquals(resendAfter.isZero(), report.queries().unanswered() > 0);
+        assertEquals(resendAfter.isZero(), report.totals.get(Tallies.RESENT).requests() == 0);
+        assertTrue(report.correct());
+      }
+    }
   }
 
   private static Report run(Fault fault, Load load, boolean get) throws IOException {

@@ -19,4 +19,7 @@ interface Call {
   void responded(HttpResponse head, byte[] body, int length);
 
   void failed(String cause);
+
+  /** It is being sent again, and its outcome is still to come. */
+  void resent();
 }

@@ -41,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Call call;
   private @Nullable HttpResponse head;
   private int length;
+  private long sentNanos;
 
   Connection(Pool pool, Frame frame) {
     this.pool = pool;
@@ -54,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Call next) {
     ChannelHandlerContext channel = requireNonNull(context);
     call = next;
+    sentNanos = System.nanoTime();
     int size = next.form().length + next.fields().length;
     ByteBuf out = channel.alloc().directBuffer(frame.postStart.length + size + 16);
     if (frame.get && !next.isUpdate()) {
@@ -66,10 +68,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.writeAndFlush(out, channel.voidPromise());
   }
 
-  /** Gives up on a request that was due before the time. */
-  void expire(long dueBefore) {
-    if (call != null && call.due() - dueBefore < 0) {
-      abort("no answer in time");
+  /** Gives up on a request that was due, or may be resent and was sent, before these times. */
+  void expire(long dueBefore, long sentBefore) {
+    if (call != null
+        && (call.due() - dueBefore < 0
+            || (sentNanos - sentBefore < 0 && head == null && pool.mayResend(call)))) {
+      lost("no answer in time");
     }
   }
 
@@ -103,13 +107,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext channel) {
-    abort("the connection was closed");
+    lost("the connection was closed");
     pool.closed(this, frame);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext channel, Throwable cause) {
-    abort(cause.toString());
+    lost(cause.toString());
   }
 
   private void finish(ChannelHandlerContext channel, Call finished, HttpResponse response) {
@@ -127,6 +131,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
       pool.released(this);
     } else {
       channel.close();
+    }
+  }
+
+  private void lost(String cause) {
+    Call unanswered = call;
+    if (unanswered != null && head == null && pool.mayResend(unanswered)) {
+      call = null;
+      abort(cause);
+      unanswered.resent();
+      pool.submit(unanswered);
+    } else {
+      abort(cause);
     }
   }
 

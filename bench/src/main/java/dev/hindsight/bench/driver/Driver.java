@@ -39,8 +39,15 @@ public final class Driver implements AutoCloseable {
    *
    * @param get whether queries are sent with GET instead of as posted forms
    * @param timeout after this, from its due time, a request has failed
+   * @param resendAfter unless zero, a query whose connection is lost, or silent this long, before
+   *     any response is sent again on another
    */
-  public record Options(int connections, int threads, boolean get, Duration timeout) {
+  public record Options(
+      int connections, int threads, boolean get, Duration timeout, Duration resendAfter) {
+    public Options(int connections, int threads, boolean get, Duration timeout) {
+      this(connections, threads, get, timeout, Duration.ZERO);
+    }
+
     public Options {
       if (connections < 1 || threads < 1) {
         throw new IllegalArgumentException("the driver needs a connection and a thread");
@@ -74,8 +81,7 @@ public final class Driver implements AutoCloseable {
             new DefaultThreadFactory("driver", true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     var channelType = epoll ? EpollSocketChannel.class : NioSocketChannel.class;
-    loops.forEach(
-        loop -> pools.add(new Pool((EventLoop) loop, channelType, options.timeout.toNanos())));
+    loops.forEach(loop -> pools.add(new Pool((EventLoop) loop, channelType, options)));
     connect(options);
   }
 

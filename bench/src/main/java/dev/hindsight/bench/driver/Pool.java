@@ -29,15 +29,17 @@ final class Pool {
   private final EventLoop loop;
   private final Class<? extends Channel> channelType;
   private final long timeoutNanos;
+  private final long resendNanos;
   private final Set<Connection> open = new HashSet<>();
   private final Deque<Connection> free = new ArrayDeque<>();
   private final Deque<Call> waiting = new ArrayDeque<>();
   private byte[] scratch = new byte[1 << 16];
 
-  Pool(EventLoop loop, Class<? extends Channel> channelType, long timeoutNanos) {
+  Pool(EventLoop loop, Class<? extends Channel> channelType, Driver.Options options) {
     this.loop = loop;
     this.channelType = channelType;
-    this.timeoutNanos = timeoutNanos;
+    this.timeoutNanos = options.timeout().toNanos();
+    this.resendNanos = options.resendAfter().toNanos();
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -97,6 +99,11 @@ final class Pool {
     }
   }
 
+  /** Whether a request that has had no response may be sent again. An update may have applied. */
+  boolean mayResend(Call call) {
+    return resendNanos > 0 && !call.isUpdate() && System.nanoTime() - call.due() < timeoutNanos;
+  }
+
   void opened(Connection connection) {
     open.add(connection);
     released(connection);
@@ -136,6 +143,7 @@ final class Pool {
     while (!waiting.isEmpty() && waiting.element().due() - dueBefore < 0) {
       waiting.remove().failed("no free connection in time");
     }
-    List.copyOf(open).forEach(connection -> connection.expire(dueBefore));
+    List.copyOf(open)
+        .forEach(connection -> connection.expire(dueBefore, System.nanoTime() - resendNanos));
   }
 }

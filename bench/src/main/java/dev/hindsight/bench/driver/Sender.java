@@ -183,6 +183,11 @@ final class Sender {
       end(tally -> tally.count(Count.FAILED, 1), false);
     }
 
+    @Override
+    public void resent() {
+      count(tally -> tally.count(Count.FAILED, 1), Tallies.RESENT);
+    }
+
     void count(Consumer<Tally> outcome, String name) {
       outcome.accept(second.get(name));
       if (isMeasured()) {

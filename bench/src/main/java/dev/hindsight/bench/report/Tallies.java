@@ -25,6 +25,9 @@ public final class Tallies {
   /** The 429s of all the above, counted again here as answers, for their latency. */
   public static final String REFUSALS = "refusals";
 
+  /** The tries that were given up for another, counted here as failures. */
+  public static final String RESENT = "resent";
+
   private final Map<String, Tally> tallies = new HashMap<>();
 
   /** The tally of that name, which starts empty. */
