@@ -3,7 +3,6 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,13 +45,13 @@ final class Adjacency {
   private final Column starts;
   final Column values;
   private final Column tags;
-  private final MemorySegment file;
+  private final SegmentBytes file;
   private final int[] predicates;
 
   /** False when every tag is 0, and none is stored. */
   private final boolean tagged;
 
-  Adjacency(MemorySegment file, Decoder metadata) {
+  Adjacency(SegmentBytes file, Decoder metadata) {
     parts =
         metadata
             .list(
@@ -89,7 +88,7 @@ final class Adjacency {
     }
     int bit = (key - part.lowest) >>> part.shift;
     long place = part.directory + (long) Long.BYTES * (bit >>> WORD_BITS);
-    long word = file.get(StoredFile.LONG, place);
+    long word = file.getLong(place);
     int mask = 1 << (bit & WORD_MASK);
     if (((int) word & mask) == 0) {
       return -1;
@@ -98,7 +97,7 @@ final class Adjacency {
     if (part.shift == 0) {
       return index;
     }
-    int end = (int) (file.get(StoredFile.LONG, place + Long.BYTES) >>> Integer.SIZE);
+    int end = (int) (file.getLong(place + Long.BYTES) >>> Integer.SIZE);
     index = keys.lowerBound(index, end, key);
     return keys.get(index) == key ? index : -1;
   }
@@ -113,7 +112,7 @@ final class Adjacency {
     long sum = 0;
     for (int key : wanted) {
       int bit = (Math.clamp(key, part.lowest, part.highest) - part.lowest) >>> part.shift;
-      sum += file.get(StoredFile.LONG, part.directory + (long) Long.BYTES * (bit >>> WORD_BITS));
+      sum += file.getLong(part.directory + (long) Long.BYTES * (bit >>> WORD_BITS));
     }
     int count = 0;
     for (int key : wanted) {

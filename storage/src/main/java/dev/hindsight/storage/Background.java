@@ -3,7 +3,7 @@ package dev.hindsight.storage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** The threads that flush, merge and unmap for all shards of a process. Idle ones end. */
+/** The threads that flush, merge and free memory for all shards of a process. Idle ones end. */
 final class Background {
   static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("storage-", 0).factory());

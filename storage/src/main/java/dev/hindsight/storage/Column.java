@@ -3,7 +3,6 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 
 /**
  * Numbers below 2^56 with random access. Each block of 128 is bit-packed as differences from its
@@ -16,18 +15,18 @@ final class Column {
   private static final int BLOCK = 1 << BLOCK_BITS;
   private static final int WIDTH_BITS = 6;
 
-  private final MemorySegment file;
+  private final SegmentBytes file;
   private final long table;
 
-  Column(MemorySegment file, Decoder metadata) {
+  Column(SegmentBytes file, Decoder metadata) {
     this.file = file;
     this.table = metadata.number();
   }
 
   long getLong(int index) {
     long entry = entryOf(index);
-    long place = file.get(StoredFile.LONG, entry + Long.BYTES);
-    return file.get(StoredFile.LONG, entry) + unpack(place, index);
+    long place = file.getLong(entry + Long.BYTES);
+    return file.getLong(entry) + unpack(place, index);
   }
 
   int get(int index) {
@@ -38,8 +37,8 @@ final class Column {
     int at = from;
     while (at < to) {
       long entry = entryOf(index + at - from);
-      int minimum = (int) file.get(StoredFile.LONG, entry);
-      long place = file.get(StoredFile.LONG, entry + Long.BYTES);
+      int minimum = (int) file.getLong(entry);
+      long place = file.getLong(entry + Long.BYTES);
       int end = Math.min(to, at + BLOCK - ((index + at - from) & (BLOCK - 1)));
       for (; at < end; at++) {
         into[at] = minimum + (int) unpack(place, index + at - from);
@@ -69,7 +68,7 @@ final class Column {
   private long unpack(long place, int index) {
     int width = (int) place & ((1 << WIDTH_BITS) - 1);
     int bit = (index & (BLOCK - 1)) * width;
-    long word = file.get(StoredFile.LONG, (place >>> WIDTH_BITS) + (bit >>> 3));
+    long word = file.getLong((place >>> WIDTH_BITS) + (bit >>> 3));
     return (word >>> (bit & 7)) & ((1L << width) - 1);
   }
 

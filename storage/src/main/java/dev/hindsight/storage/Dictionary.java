@@ -4,8 +4,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /**
@@ -22,13 +20,13 @@ final class Dictionary {
   private static final int MARK_BITS = 6;
   private static final int MARK_MASK = (1 << MARK_BITS) - 1;
 
-  private final MemorySegment file;
+  private final SegmentBytes file;
   private final int size;
   private final int slotCount;
   private final Column blocks;
   private final Column slots;
 
-  Dictionary(MemorySegment file, Decoder metadata) {
+  Dictionary(SegmentBytes file, Decoder metadata) {
     this.file = file;
     size = metadata.natural();
     slotCount = slotsFor(size);
@@ -94,12 +92,12 @@ final class Dictionary {
       places[i] = size == 0 ? 0 : blocks.getLong((Math.clamp(ordinals[i], 1, size) - 1) / BLOCK);
     }
     long sum = 0;
-    long last = file.byteSize() - 1;
+    long last = file.size() - Long.BYTES;
     for (long place : places) {
       sum +=
-          file.get(ValueLayout.JAVA_BYTE, place)
-              + file.get(ValueLayout.JAVA_BYTE, Math.min(last, place + 64))
-              + file.get(ValueLayout.JAVA_BYTE, Math.min(last, place + 128));
+          file.getLong(place)
+              + file.getLong(Math.min(last, place + 64))
+              + file.getLong(Math.min(last, place + 128));
     }
     return sum;
   }
@@ -107,17 +105,17 @@ final class Dictionary {
   void read(int ordinal, Slice into) {
     int index = (ordinal - 1) & (BLOCK - 1);
     long block = blocks.getLong((ordinal - 1) / BLOCK);
-    int stride = 1 + file.get(ValueLayout.JAVA_BYTE, block);
+    int stride = 1 + (byte) file.getLong(block);
     long mask = (1L << (Byte.SIZE * (stride - 1))) - 1;
     long at = block + 1 + (long) index * stride;
-    long entry = file.get(StoredFile.LONG, at);
+    long entry = file.getLong(at);
     int shared = (int) entry & MAX_SHARED;
-    long start = index == 0 ? 0 : file.get(StoredFile.LONG, at - stride + 1) & mask;
+    long start = index == 0 ? 0 : file.getLong(at - stride + 1) & mask;
     int own = (int) (((entry >>> Byte.SIZE) & mask) - start);
     long text = block + 1 + (long) BLOCK * stride;
     byte[] term = into.reserve(shared + own);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, text, term, 0, shared);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, text + start, term, shared, own);
+    file.copy(text, term, 0, shared);
+    file.copy(text + start, term, shared, own);
   }
 
   /** Takes a known number of terms, in order. */

@@ -15,13 +15,6 @@ import java.util.stream.Stream;
  * every change to them, and is held across disk writes, so applying and reading never take it.
  */
 final class DurableState {
-  /** Which segments to check: all, those modified since their last check, or also stale ones. */
-  enum Check {
-    ALL,
-    TOUCHED,
-    DUE
-  }
-
   private final Path directory;
   private final Timeline timeline;
   private final Object flushing = new Object();
@@ -117,12 +110,13 @@ final class DurableState {
     List<Segment> written = new ArrayList<>();
     try {
       int from = generation.sealed.list().indexOf(inputs.getFirst());
-      // Damage must not come out under a fresh checksum: check before reading, and again after.
-      verify(inputs, Check.ALL);
+      // A merge from memory would hide that the disk is failing.
+      for (Segment input : inputs) {
+        input.verify();
+      }
       written.addAll(
           write(
               new Merge(generation.sealed, from, from + inputs.size(), subjects, checkCancelled)));
-      verify(inputs, Check.ALL);
       replace(inputs, written);
     } catch (NotWritten failure) {
       deleteUnused(written, generation);
@@ -144,7 +138,7 @@ final class DurableState {
 
   /** One open segment, or none for no content. */
   private List<Segment> write(SegmentWriter.Content content) throws IOException {
-    return content.termCount() == 0
+    return content.outline().termCount() == 0
         ? List.of()
         : List.of(Segment.open(SegmentWriter.write(directory, content), false));
   }
@@ -169,8 +163,7 @@ final class DurableState {
   private void publish(
       long reached, List<Segment> next, List<? extends Layer> old, List<Segment> written)
       throws IOException {
-    // Deletions are dropped on the word of the segments below, so those must be sound too.
-    verify(segments, Check.TOUCHED);
+
     Manifest.of(reached, next).publish(directory);
     if (!old.isEmpty()) {
       timeline.replace(old, written);
@@ -179,27 +172,25 @@ final class DurableState {
     version = reached;
   }
 
-  /** Checks the manifest, and some of the segments. */
-  void verify(Check check) throws IOException {
+  /** Checks the manifest, and all segments or just those that are due. */
+  void verify(boolean all) throws IOException {
     Manifest.read(directory.resolve(Manifest.NAME));
-    verify(segments, check);
-  }
-
-  private void verify(List<Segment> some, Check check) throws IOException {
-    for (Segment segment : some) {
+    for (Segment segment : segments) {
       try {
-        if (check == Check.ALL
-            || (check == Check.DUE && segment.isStale())
-            || segment.wasTouched()) {
+        if (all || segment.isDue()) {
           segment.verify();
         }
       } catch (IOException | HindsightException failure) {
         // A merge may have removed the file meanwhile.
-        if (segments.contains(segment)) {
+        if (isDurable(segment)) {
           throw failure;
         }
       }
     }
+  }
+
+  private synchronized boolean isDurable(Segment segment) {
+    return segments.contains(segment);
   }
 
   synchronized Checkpoint checkpoint() throws IOException {

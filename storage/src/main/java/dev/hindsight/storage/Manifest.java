@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,9 +63,9 @@ record Manifest(long version, List<Entry> segments) {
     } catch (IOException failure) {
       throw new NotWritten(failure);
     }
-    StoredFile.sync(draft);
-    StoredFile.sync(directory);
+    Folders.sync(draft);
+    Folders.sync(directory);
     Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-    StoredFile.sync(directory);
+    Folders.sync(directory);
   }
 }

@@ -167,18 +167,8 @@ final class Merge implements SegmentWriter.Content {
   }
 
   @Override
-  public int termCount() {
-    return usedTerms.cardinality();
-  }
-
-  @Override
-  public List<Segment.Graph> graphs() {
-    return graphs;
-  }
-
-  @Override
-  public boolean hasDeletions() {
-    return hasDeletions;
+  public SegmentWriter.Outline outline() {
+    return new SegmentWriter.Outline(usedTerms.cardinality(), graphs, hasDeletions);
   }
 
   @Override

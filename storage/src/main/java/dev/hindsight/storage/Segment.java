@@ -1,22 +1,17 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
@@ -29,11 +24,6 @@ final class Segment implements Layer {
   static final String SUFFIX = ".segment";
 
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  /** The scrub reads all mapped segments of a process at 20 MB a second. */
-  private static final long SCRUB_NANOS_PER_MAPPED_BYTE = 50;
-
-  private static final AtomicLong MAPPED_BYTES = new AtomicLong();
 
   /** A graph of a segment: its term, its number of rows, and whether it is cleared below. */
   record Graph(int ordinal, long rows, boolean cleared) {}
@@ -55,27 +45,22 @@ final class Segment implements Layer {
   final boolean repeatsTriples;
 
   private final boolean hasClears;
-  private final long mappedBytes;
-  private final Arena arena;
+  private final SegmentBytes file;
   private final AtomicInteger holders = new AtomicInteger(1);
   private volatile FileTime checkedStamp;
   private volatile long checkedNanos = System.nanoTime();
 
-  private Segment(Path path, boolean negated, Arena arena) throws IOException {
+  private Segment(Path path, boolean negated, int checksum, SegmentBytes file) throws IOException {
     this.path = path;
     this.negated = negated;
-    this.arena = arena;
-    checksum = StoredFile.check(path, MARKER);
-    checkedStamp = Files.getLastModifiedTime(path);
-    MemorySegment file;
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-      bytes = channel.size();
-      file = SegmentMemory.of(path, channel, checksum, arena);
-    }
-    long end = bytes - StoredFile.FOOTER_BYTES - Long.BYTES;
-    long start = file.get(StoredFile.LONG, end);
-    Decoder metadata = new Decoder(file.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE));
+    this.checksum = checksum;
+    this.file = file;
+    checkedStamp = stamp();
+    bytes = file.size() + StoredFile.FOOTER_BYTES;
+    long end = file.size() - Long.BYTES;
+    byte[] encoded = new byte[Math.toIntExact(end - file.getLong(end))];
+    file.copy(end - encoded.length, encoded, 0, encoded.length);
+    Decoder metadata = new Decoder(encoded);
     dictionary = new Dictionary(file, metadata);
     forward = new Adjacency(file, metadata);
     backward = new Adjacency(file, metadata);
@@ -85,18 +70,16 @@ final class Segment implements Layer {
     graphOrdinals = graphs.stream().mapToInt(Graph::ordinal).toArray();
     rowCount = graphs.stream().mapToLong(Graph::rows).sum();
     hasClears = graphs.stream().anyMatch(Graph::cleared);
-    mappedBytes = file.isMapped() ? bytes : 0;
-    MAPPED_BYTES.addAndGet(mappedBytes);
   }
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
-  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
   static Segment open(Path path, boolean negated) throws IOException {
-    Arena arena = Arena.ofShared();
+    int checksum = StoredFile.check(path, MARKER);
+    SegmentBytes file = SegmentMemory.open(path, checksum);
     try {
-      return new Segment(path, negated, arena);
+      return new Segment(path, negated, checksum, file);
     } catch (IOException | RuntimeException failure) {
-      arena.close();
+      file.close();
       throw failure;
     }
   }
@@ -111,13 +94,16 @@ final class Segment implements Layer {
 
   void release() {
     if (holders.decrementAndGet() == 0) {
-      MAPPED_BYTES.addAndGet(-mappedBytes);
-      // Unmapping stops every thread briefly, and the last holder may be an event loop.
-      Background.THREADS.execute(arena::close);
+      // Freeing a copy stops every thread briefly, and the last holder may be an event loop.
+      Background.THREADS.execute(file::close);
     }
   }
 
   void verify() throws IOException {
+    HindsightException damage = file.damage();
+    if (damage != null) {
+      throw damage;
+    }
     FileTime stamp = stamp();
     if (StoredFile.check(path, MARKER) != checksum) {
       throw StoredFile.damaged(path, "it was replaced");
@@ -126,17 +112,11 @@ final class Segment implements Layer {
     checkedNanos = System.nanoTime();
   }
 
-  /** Damage to a mapped file reaches answers, so those are checked as often as is cheap. */
-  boolean isStale() {
-    long interval =
-        mappedBytes == 0
-            ? SCRUB_INTERVAL_NANOS
-            : Math.min(SCRUB_INTERVAL_NANOS, MAPPED_BYTES.get() * SCRUB_NANOS_PER_MAPPED_BYTE);
-    return System.nanoTime() - checkedNanos > interval;
-  }
-
-  boolean wasTouched() throws IOException {
-    return !stamp().equals(checkedStamp);
+  /** Whether a read has failed, the file was touched, or it has gone unchecked for long. */
+  boolean isDue() throws IOException {
+    return file.damage() != null
+        || !stamp().equals(checkedStamp)
+        || System.nanoTime() - checkedNanos > SCRUB_INTERVAL_NANOS;
   }
 
   private FileTime stamp() throws IOException {

@@ -8,14 +8,16 @@ import java.util.List;
 
 /** Streams sorted content into a {@link Segment} file. */
 final class SegmentWriter {
+  /**
+   * What must be known of a segment before it is written.
+   *
+   * @param graphs in order of ordinal. A row's tag names a graph by its place here
+   */
+  record Outline(int termCount, List<Segment.Graph> graphs, boolean hasDeletions) {}
+
   /** What goes into a segment, in the segment's own ordinals. */
   interface Content {
-    int termCount();
-
-    /** In order of ordinal. A row's tag names a graph by its place here. */
-    List<Segment.Graph> graphs();
-
-    boolean hasDeletions();
+    Outline outline();
 
     void writeTerms(Dictionary.Writer terms) throws IOException;
 
@@ -26,11 +28,12 @@ final class SegmentWriter {
 
   /** Writes a new file in a folder, without syncing it. A failure leaves no file. */
   static Path write(Path directory, Content content) throws IOException {
+    Outline outline = content.outline();
     Path path = Segment.newPath(directory);
     try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER)) {
       Encoder metadata = new Encoder();
       writeTerms(output, content, metadata);
-      boolean tagged = content.hasDeletions() || content.graphs().size() > 1;
+      boolean tagged = outline.hasDeletions() || outline.graphs().size() > 1;
       boolean repeatsTriples = false;
       for (boolean backward : new boolean[] {false, true}) {
         Adjacency.Writer rows = new Adjacency.Writer(output, tagged);
@@ -40,10 +43,10 @@ final class SegmentWriter {
       }
       metadata
           .list(
-              content.graphs(),
+              outline.graphs(),
               (out, graph) ->
                   out.number(graph.ordinal()).number(graph.rows()).bool(graph.cleared()))
-          .bool(content.hasDeletions())
+          .bool(outline.hasDeletions())
           .bool(repeatsTriples)
           .fixed(output.position());
       output.buffer().raw(metadata.array(), 0, metadata.size());
@@ -60,7 +63,7 @@ final class SegmentWriter {
 
   private static void writeTerms(StoredFile.Output output, Content content, Encoder metadata)
       throws IOException {
-    Dictionary.Writer terms = new Dictionary.Writer(output, content.termCount());
+    Dictionary.Writer terms = new Dictionary.Writer(output, content.outline().termCount());
     content.writeTerms(terms);
     terms.finish(metadata);
   }

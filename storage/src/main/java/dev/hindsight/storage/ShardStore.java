@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * One replica of one shard, in a folder of its own. One thread at a time applies changes; any
@@ -46,16 +46,17 @@ public final class ShardStore implements AutoCloseable {
     try {
       Files.createDirectories(directory);
       Path path = directory.resolve(Manifest.NAME);
-      if (Files.notExists(path) && list(directory).stream().noneMatch(ShardStore::isSegment)) {
+      if (Files.notExists(path)
+          && Folders.list(directory).stream().noneMatch(ShardStore::isSegment)) {
         new Manifest(0, List.of()).publish(directory);
-        StoredFile.sync(requireNonNull(directory.toAbsolutePath().getParent()));
+        Folders.sync(requireNonNull(directory.toAbsolutePath().getParent()));
       }
       Manifest manifest = Manifest.read(path);
       for (Manifest.Entry entry : manifest.segments()) {
         segments.add(entry.open(directory));
       }
       // A process that died may have renamed this manifest into place without syncing the folder.
-      StoredFile.sync(directory);
+      Folders.sync(directory);
       removeLeftovers(directory, segments);
       return new ShardStore(directory, manifest.version(), segments);
     } catch (IOException failure) {
@@ -85,14 +86,8 @@ public final class ShardStore implements AutoCloseable {
     return path.toString().endsWith(Segment.SUFFIX);
   }
 
-  private static List<Path> list(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) {
-      return paths.toList();
-    }
-  }
-
   private static void removeLeftovers(Path directory, List<Segment> segments) throws IOException {
-    for (Path path : list(directory)) {
+    for (Path path : Folders.list(directory)) {
       if (path.getFileName().toString().startsWith(LinkedCheckpoint.PREFIX)
           && Files.isDirectory(path)) {
         removeLeftovers(path, List.of());
@@ -228,7 +223,7 @@ public final class ShardStore implements AutoCloseable {
 
   /** Checks every durable file in full. Damage fails as {@code CORRUPT}. */
   public void verify() {
-    maintenance.run(() -> durable.verify(DurableState.Check.ALL));
+    maintenance.run(() -> durable.verify(true));
   }
 
   /**
@@ -237,7 +232,7 @@ public final class ShardStore implements AutoCloseable {
    * off.
    */
   public void scrub() {
-    maintenance.run(() -> durable.verify(DurableState.Check.DUE));
+    maintenance.run(() -> durable.verify(false));
     maintenance.resume();
   }
 

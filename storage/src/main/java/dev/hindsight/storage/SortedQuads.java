@@ -119,18 +119,8 @@ final class SortedQuads implements SegmentWriter.Content {
   }
 
   @Override
-  public int termCount() {
-    return terms.size();
-  }
-
-  @Override
-  public List<Segment.Graph> graphs() {
-    return graphs;
-  }
-
-  @Override
-  public boolean hasDeletions() {
-    return hasDeletions;
+  public SegmentWriter.Outline outline() {
+    return new SegmentWriter.Outline(terms.size(), graphs, hasDeletions);
   }
 
   @Override

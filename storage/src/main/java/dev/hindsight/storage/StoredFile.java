@@ -7,11 +7,11 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,11 +27,7 @@ final class StoredFile {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /**
-   * Linux caches a file in huge pages if it was written in them, which spares reads most TLB
-   * misses.
-   */
-  static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int WRITE_BYTES = 256 << 10;
 
   private StoredFile() {}
 
@@ -54,9 +50,7 @@ final class StoredFile {
         file.readFully(buffer, 0, length);
         checksum.update(buffer, 0, length);
       }
-      if (Integer.reverseBytes(file.readInt()) != (int) checksum.getValue()) {
-        throw damaged(path, "its checksum is wrong");
-      }
+      requireChecksum(path, checksum, Integer.reverseBytes(file.readInt()));
       file.seek(0);
       if (Integer.reverseBytes(file.readInt()) != marker) {
         throw damaged(path, "it is another kind of file");
@@ -72,15 +66,25 @@ final class StoredFile {
     }
   }
 
-  static HindsightException damaged(Path path, String why) {
-    return new HindsightException(ErrorCode.CORRUPT, path + " is damaged: " + why);
+  /** Fills a buffer from a place in a file, and returns it ready to be read. */
+  static ByteBuffer read(Path path, FileChannel channel, long at, ByteBuffer into)
+      throws IOException {
+    while (into.hasRemaining()) {
+      if (channel.read(into, at + into.position()) < 0) {
+        throw damaged(path, "it is cut short");
+      }
+    }
+    return into.flip();
   }
 
-  /** Makes a file's content, or a folder's names, durable. */
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
+  static void requireChecksum(Path path, CRC32C actual, int expected) {
+    if ((int) actual.getValue() != expected) {
+      throw damaged(path, "its checksum is wrong");
     }
+  }
+
+  static HindsightException damaged(Path path, String why) {
+    return new HindsightException(ErrorCode.CORRUPT, path + " is damaged: " + why);
   }
 
   /** Writes a file from front to back. */
@@ -101,24 +105,22 @@ final class StoredFile {
 
     /** Where to append. Ask again for each small piece. */
     Encoder buffer() throws IOException {
-      if (buffer.size() >= HUGE_PAGE_BYTES) {
-        drain(buffer.size() - buffer.size() % HUGE_PAGE_BYTES);
+      if (buffer.size() >= WRITE_BYTES) {
+        drain();
       }
       return buffer;
     }
 
     void finish() throws IOException {
-      drain(buffer.size());
+      drain();
       file.write(buffer.fixed(checksum.getValue()).array(), 0, FOOTER_BYTES);
     }
 
-    private void drain(int bytes) throws IOException {
-      checksum.update(buffer.array(), 0, bytes);
-      file.write(buffer.array(), 0, bytes);
-      drained += bytes;
-      int rest = buffer.size() - bytes;
+    private void drain() throws IOException {
+      checksum.update(buffer.array(), 0, buffer.size());
+      file.write(buffer.array(), 0, buffer.size());
+      drained += buffer.size();
       buffer.clear();
-      buffer.raw(buffer.array(), bytes, rest);
     }
 
     @Override

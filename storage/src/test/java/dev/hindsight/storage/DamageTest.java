@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DamageTest {
@@ -126,25 +125,50 @@ class DamageTest {
     }
   }
 
+  /** Opens a shard as if there were no memory left for copies. */
+  private static ShardStore openPaged(Path folder) {
+    SegmentMemory.COPIED_BYTES.addAndGet(SegmentMemory.BUDGET_BYTES);
+    try {
+      return ShardStore.open(folder);
+    } finally {
+      SegmentMemory.COPIED_BYTES.addAndGet(-SegmentMemory.BUDGET_BYTES);
+    }
+  }
+
   @Test
-  @Timeout(60)
-  void aScrubSoonFindsDamageToAMappedFileThatKeptItsTime() throws Exception {
+  void damageUnderAShardThatIsLargerThanMemoryGivesTheRightAnswerOrEndsService()
+      throws IOException {
     Path folder = shard();
     Path file = biggest(folder);
-    FileTime stamp = Files.getLastModifiedTime(file);
-    long wholeBudget = Runtime.getRuntime().maxMemory();
-    SegmentMemory.COPIED_BYTES.addAndGet(wholeBudget);
+    Set<Quad> right;
     try (ShardStore store = ShardStore.open(folder)) {
-      flip(file, 500);
-      Files.setLastModifiedTime(file, stamp);
-      assertCorrupt(
-          () -> {
-            while (!Thread.interrupted()) {
-              store.scrub();
-            }
-          });
-    } finally {
-      SegmentMemory.COPIED_BYTES.addAndGet(-wholeBudget);
+      right = Quads.all(store, 2);
+    }
+    int refusals = 0;
+    for (long at = 0; at < Files.size(file); at += 397) {
+      try (ShardStore store = openPaged(folder)) {
+        rot(file, at);
+        try {
+          assertEquals(right, Quads.all(store, 2));
+          rot(file, at);
+        } catch (HindsightException refusal) {
+          refusals++;
+          assertEquals(ErrorCode.CORRUPT, refusal.code());
+          rot(file, at);
+          assertCorrupt(store::scrub);
+          assertCorrupt(() -> store.view(2));
+        }
+      }
+    }
+    assertTrue(refusals > 0);
+  }
+
+  @Test
+  void aPagedFileThatIsCutShortFailsItsReaders() throws IOException {
+    Path folder = shard();
+    try (ShardStore store = openPaged(folder)) {
+      Files.write(biggest(folder), new byte[10]);
+      assertCorrupt(() -> Quads.all(store, 2));
     }
   }
 
@@ -176,7 +200,7 @@ class DamageTest {
     Path folder = shard();
     try (ShardStore store = ShardStore.open(folder)) {
       store.verify();
-      rot(biggest(folder));
+      rot(biggest(folder), 500);
       assertCorrupt(store::verify);
     }
   }
@@ -185,7 +209,7 @@ class DamageTest {
   void aMergeDoesNotGiveDamageAFreshChecksum() throws IOException {
     Path folder = shard();
     try (ShardStore store = ShardStore.open(folder)) {
-      rot(biggest(folder));
+      rot(biggest(folder), 500);
       assertCorrupt(() -> store.keepSubjects(0, 1L << 32));
     }
     assertCorrupt(() -> ShardStore.open(folder));
@@ -203,9 +227,9 @@ class DamageTest {
     }
   }
 
-  private static void rot(Path file) throws IOException {
+  private static void rot(Path file, long at) throws IOException {
     FileTime stamp = Files.getLastModifiedTime(file);
-    flip(file, 500);
+    flip(file, at);
     Files.setLastModifiedTime(file, stamp);
   }
 

@@ -1,0 +1,23 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.HindsightException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment's file without its checksum. Every byte that it gives has been checked since it left
+ * the disk: a read that meets damage fails as {@code CORRUPT}. For any thread.
+ */
+sealed interface SegmentBytes permits CopiedFile, PagedFile {
+  long size();
+
+  /** Eight bytes, little-endian. */
+  long getLong(long at);
+
+  void copy(long at, byte[] into, int offset, int length);
+
+  /** What a read has found, if one has failed. */
+  @Nullable HindsightException damage();
+
+  /** Only once nothing reads any more. It may block. */
+  void close();
+}

@@ -1,0 +1,60 @@
+package dev.hindsight.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PagedFileTest {
+  private static final int SLOTS = 8;
+
+  @TempDir Path scratch;
+
+  @Test
+  void readersSeeTheFileWhileOthersEvictItsPages() throws IOException {
+    byte[] bytes = new byte[40 * PageCache.PAGE_BYTES + 77];
+    new Random(1).nextBytes(bytes);
+    Path path = Files.write(scratch.resolve("file"), bytes);
+    int size = bytes.length - StoredFile.FOOTER_BYTES;
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, size);
+    PageCache cache =
+        new PageCache(Arena.ofAuto().allocate((long) SLOTS * PageCache.PAGE_BYTES), _ -> true);
+    PagedFile file = new PagedFile(path, FileChannel.open(path), (int) checksum.getValue(), cache);
+
+    IntStream.range(0, SLOTS / 2)
+        .mapToObj(
+            seed ->
+                CompletableFuture.runAsync(
+                    () -> compare(file, bytes, new Random(seed)), Thread.ofPlatform()::start))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertEquals(SLOTS * PageCache.PAGE_BYTES, cache.bytes());
+    file.close();
+  }
+
+  private static void compare(PagedFile file, byte[] bytes, Random random) {
+    ByteBuffer expected = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    for (int round = 0; round < 50_000; round++) {
+      byte[] some = new byte[Long.BYTES + random.nextInt(2 * PageCache.PAGE_BYTES)];
+      int at = random.nextInt((int) file.size() - some.length + 1);
+      assertEquals(expected.getLong(at), file.getLong(at));
+      file.copy(at, some, 0, some.length);
+      assertTrue(Arrays.equals(some, 0, some.length, bytes, at, at + some.length));
+    }
+  }
+}
