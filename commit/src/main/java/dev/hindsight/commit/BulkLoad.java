@@ -51,8 +51,10 @@ public final class BulkLoad {
   /** A replica that has all files by the commit applies it without delay. */
   private static final long STRAGGLER_MILLIS = 2_000;
 
-  /** Long enough for a voter to fetch the files that it missed. */
   private static final long COMMIT_PATIENCE_MILLIS = 60_000;
+
+  /** A voter answers once it has fetched and prepared the files, after any loads before them. */
+  private static final long PREPARING_MILLIS = 1_800_000;
 
   /** The inserts, or the deletes, of one shard. Guarded by itself. */
   private static final class Lane {
@@ -71,11 +73,6 @@ public final class BulkLoad {
   private record LaneKey(int shard, boolean deleting) {}
 
   private record StoreKey(int store, boolean deleting) {}
-
-  /**
-   * Applying a large load can take a while, and the caller's next query would find no copy ready.
-   */
-  private static final long READABLE_MILLIS = 300_000;
 
   private final LoadWorkshop workshop;
   private final Committer committer;
@@ -297,18 +294,13 @@ public final class BulkLoad {
                 committer.commit(
                     rest.withIdempotencyKey(idempotencyKey),
                     addition,
-                    Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis())))
+                    Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis())))
         .whenComplete(
             (_, cause) ->
                 cleanUp(
                     cause != null
-                        && HindsightException.of(cause).code() != ErrorCode.WRITE_OUTCOME_UNKNOWN))
-        .thenCompose(
-            version ->
-                uploads
-                    .readable(
-                        version, Math.min(endMillis, Timers.SYSTEM.nowMillis() + READABLE_MILLIS))
-                    .thenApply(_ -> version));
+                        && HindsightException.of(cause).code() != ErrorCode.WRITE_OUTCOME_UNKNOWN));
   }
 
   private Consumer<SplitWrite> finish() {

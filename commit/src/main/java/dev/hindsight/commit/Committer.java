@@ -31,6 +31,7 @@ import java.util.function.Consumer;
  */
 public final class Committer {
   private static final long PATIENCE_MILLIS = 3_000;
+  private static final long ANSWER_MILLIS = 10_000;
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
   /** A catalog older than this is refreshed in the background, to learn of new followers. */
@@ -59,13 +60,19 @@ public final class Committer {
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    return commit(write, _ -> {}, PATIENCE_MILLIS);
+    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS);
   }
 
-  /** {@code addition} may add segments to the write, each time that it is split. */
-  CompletableFuture<Long> commit(Write write, Consumer<SplitWrite> addition, long patienceMillis) {
+  /**
+   * @param addition may add segments to the write, each time that it is split
+   * @param patienceMillis for how long failed steps are tried again
+   * @param answerMillis how long a replica that is alive may take to stage it
+   */
+  CompletableFuture<Long> commit(
+      Write write, Consumer<SplitWrite> addition, long patienceMillis, long answerMillis) {
     long now = timers.nowMillis();
-    Attempt attempt = new Attempt(write, addition, now + patienceMillis);
+    Attempt attempt =
+        new Attempt(write, addition, now + patienceMillis, Math.max(ANSWER_MILLIS, answerMillis));
     Catalog known = ledger.latest();
     if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
       attempt.refresh();
@@ -104,10 +111,12 @@ public final class Committer {
     private final Write write;
     private final Consumer<SplitWrite> addition;
     private final long deadlineMillis;
+    private final long answerMillis;
     private boolean admitted;
     private int rounds;
 
-    Attempt(Write write, Consumer<SplitWrite> addition, long deadlineMillis) {
+    Attempt(Write write, Consumer<SplitWrite> addition, long deadlineMillis, long answerMillis) {
+      this.answerMillis = answerMillis;
       this.write = write;
       this.addition = addition;
       this.deadlineMillis = deadlineMillis;
@@ -132,7 +141,7 @@ public final class Committer {
       try {
         split = new SplitWrite(catalog, write);
         addition.accept(split);
-        staging = new Staging(network, timers, split, id, deadlineMillis);
+        staging = new Staging(network, timers, split, id, deadlineMillis, answerMillis);
         admit(catalog.layout(), staging.stores());
       } catch (RuntimeException failure) {
         if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The batches of one write id on their way to replicas, and what is said to those afterwards. */
 final class Staging {
-  private static final long ANSWER_MILLIS = 10_000;
+
   private static final long ASK_AGAIN_MILLIS = 100;
 
   private enum Answer {
@@ -58,12 +58,20 @@ final class Staging {
   private final Layout layout;
   private final WriteId id;
   private final long deadlineMillis;
+  private final long answerMillis;
   private final List<Vote> votes = new ArrayList<>();
   private final List<Holder> holders = new ArrayList<>();
   private final CompletableFuture<List<Holder>> staged = new CompletableFuture<>();
   private int shardsShort;
 
-  Staging(Network network, Timers timers, SplitWrite write, WriteId id, long deadlineMillis) {
+  Staging(
+      Network network,
+      Timers timers,
+      SplitWrite write,
+      WriteId id,
+      long deadlineMillis,
+      long answerMillis) {
+    this.answerMillis = answerMillis;
     this.network = network;
     this.timers = timers;
     this.layout = write.layout();
@@ -97,10 +105,8 @@ final class Staging {
 
   private void ask(Vote vote, int voter) {
     String node = vote.part.shard().voters().get(voter);
-    // A voter answers for a load only when it has prepared the files, which takes a busy one long.
-    long timeoutMillis = Math.max(ANSWER_MILLIS, deadlineMillis - timers.nowMillis());
     network
-        .call(node, Service.REPLICA, vote.request, timeoutMillis)
+        .call(node, Service.REPLICA, vote.request, answerMillis)
         .thenApply(reply -> new Holder(vote.part.shard().id(), node, new Decoder(reply).number()))
         .whenComplete(
             (holder, failure) -> {

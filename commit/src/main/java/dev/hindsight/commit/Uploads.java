@@ -5,7 +5,6 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.commit.protocol.Timers;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Uploads {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
-  private static final long PROBE_MILLIS = 250;
+
   private static final long CHUNK_MILLIS = 30_000;
   private static final long PATIENCE_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 200;
@@ -158,36 +157,5 @@ final class Uploads {
     } catch (IOException failure) {
       LOG.warn("{} stays until the next start: {}", path, failure.toString());
     }
-  }
-
-  /** Completes once some copy of each shard has applied the load, or at the given time. */
-  CompletableFuture<Void> readable(long version, long endMillis) {
-    return CompletableFuture.allOf(
-        shards.stream()
-            .map(shard -> readable(shard, version, endMillis, 0))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private CompletableFuture<Boolean> readable(Shard shard, long version, long endMillis, int turn) {
-    long left = endMillis - Timers.SYSTEM.nowMillis();
-    if (left <= 0) {
-      return CompletableFuture.completedFuture(false);
-    }
-    String node = shard.voters().get(turn % shard.voters().size());
-    Executor later =
-        CompletableFuture.delayedExecutor(Math.min(100, 5L * turn), TimeUnit.MILLISECONDS);
-    return network
-        .call(
-            node,
-            Service.REPLICA,
-            new ReplicaRequest.Probe().encode(shard.id()),
-            Math.min(left, PROBE_MILLIS))
-        .handle((reply, failure) -> failure == null && new Decoder(reply).number() >= version)
-        .thenComposeAsync(
-            applied ->
-                applied
-                    ? CompletableFuture.completedFuture(true)
-                    : readable(shard, version, endMillis, turn + 1),
-            later);
   }
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,6 @@ final class Hosting implements AutoCloseable {
   private static final String PREFIX = "shard-";
   private static final long LAYOUT_WAIT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
-  private static final long NEWBORN_MILLIS = 30_000;
 
   /** Queries that began before a split still read the parent. */
   private static final long PARENT_GRACE_MILLIS = 60_000;
@@ -40,7 +38,7 @@ final class Hosting implements AutoCloseable {
   private final Surroundings world;
   private final Path folder;
   private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
-  private final Map<Integer, Long> newbornUntilMillis = new ConcurrentHashMap<>();
+
   private final Set<Integer> kept = new HashSet<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
@@ -66,13 +64,6 @@ final class Hosting implements AutoCloseable {
   @Nullable HostedShard get(int shard) {
     @Nullable HostedShard[] known = shards;
     return shard >= 0 && shard < known.length ? known[shard] : null;
-  }
-
-  /** Whether a shard has just been split off here, or is newer than this node's layout. */
-  boolean isNewborn(int shard) {
-    return knowsLayout()
-        && (shard >= shards.length
-            || world.timers().nowMillis() < newbornUntilMillis.getOrDefault(shard, Long.MIN_VALUE));
   }
 
   Stream<HostedShard> all() {
@@ -112,9 +103,7 @@ final class Hosting implements AutoCloseable {
           || !hasHeirHere(layout, shard)) {
         hosted = new HostedShard(world, folderOf(shard.id()), layout, shard.id());
         hosted.start();
-        if (get(shard.parent()) != null) {
-          newbornUntilMillis.put(shard.id(), world.timers().nowMillis() + NEWBORN_MILLIS);
-        }
+
         next[shard.id()] = hosted;
       }
     }

@@ -44,9 +44,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final StagingLog log;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
-  private final Rehearsals rehearsals = new Rehearsals(threads);
+
   private Map<WriteId, Batch> staged = new HashMap<>();
   private volatile long lastLoadVersion;
+  private volatile boolean awaitsLoad;
   private int rounds;
 
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
@@ -120,9 +121,19 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       return logStaged(id, batch);
     }
     pin(id, batch);
-    return Blocking.run(threads, () -> shelf.obtain(batch.files(), nodes))
-        .thenCompose(_ -> rehearsals.start(store(), changeOf(batch)))
+    return Blocking.run(threads, () -> prepare(batch, nodes))
         .thenCompose(_ -> logStaged(id, batch));
+  }
+
+  /** The slow part of a load. After its commit, every query on the shard would wait for it. */
+  private void prepare(Batch batch, List<String> nodes) throws IOException {
+    shelf.obtain(batch.files(), nodes);
+    store().prepare(changeOf(batch));
+  }
+
+  /** Whether the next commit is a load that is still being fetched or prepared here. */
+  boolean awaitsLoad() {
+    return awaitsLoad;
   }
 
   private CompletableFuture<Void> logStaged(WriteId id, Batch batch) {
@@ -151,6 +162,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
             Fiber.await(log.sync());
           }
           if (batch.hasFiles()) {
+            awaitsLoad = !store().isPrepared(changeOf(batch));
             shelf.obtain(batch.files(), nodes);
           }
           storeAndLog(commit);
@@ -172,8 +184,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
     }
-    Change change = changeOf(commit.batch());
-    store().apply(commit.link().version(), change, rehearsals.take(change));
+    store().apply(commit.link().version(), changeOf(commit.batch()));
+    awaitsLoad = false;
   }
 
   private Change changeOf(Batch batch) {
@@ -199,7 +211,12 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> copy(String node, int source, long leastVersion) {
-    return Blocking.run(threads, () -> data.copy(peers, node, source, leastVersion));
+    return Blocking.run(
+        threads,
+        () -> {
+          data.copy(peers, node, source, leastVersion);
+          awaitsLoad = false;
+        });
   }
 
   CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
@@ -252,7 +269,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       // A peer that is copying will want the history that follows its checkpoint.
       if (!loans.expire()) {
         shelf.sweep(this::flushLoads);
-        rehearsals.sweep();
+
         if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
           if (!Fiber.await(log.trim(store().durableVersion()))) {
             Fiber.await(log.trim(store().flush()));

@@ -16,13 +16,10 @@ import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
-  private static final int NEWBORN_TRIES = 200;
-  private static final long NEWBORN_RETRY_MILLIS = 25;
+
   private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
@@ -58,27 +55,17 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   @Override
   public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
-    return open(shard, version, lastCommit, NEWBORN_TRIES);
-  }
-
-  /**
-   * All replicas of a new shard start together, so sending the reader to another would not help.
-   */
-  private CompletableFuture<ShardView> open(int shard, long version, long lastCommit, int tries) {
-    CompletableFuture<ShardView> view = openNow(shard, version, lastCommit);
-    if (view.state() == Future.State.SUCCESS || tries == 0 || !hosting.isNewborn(shard)) {
-      return view;
-    }
-    Executor later = task -> Timers.SYSTEM.after(NEWBORN_RETRY_MILLIS, task);
-    return view.exceptionallyComposeAsync(_ -> open(shard, version, lastCommit, tries - 1), later);
-  }
-
-  private CompletableFuture<ShardView> openNow(int shard, long version, long lastCommit) {
     try {
       HostedShard.Life life = lifeOf(shard);
-      return life.replica().hasApplied(lastCommit)
-          ? CompletableFuture.completedFuture(view(life, version))
-          : life.replica().awaitApplied(lastCommit).thenApply(_ -> view(life, version));
+      if (life.replica().hasApplied(lastCommit)) {
+        return CompletableFuture.completedFuture(view(life, version));
+      }
+      if (life.disk().awaitsLoad()) {
+        // A majority prepared it before it committed, so another copy can answer now.
+        throw new HindsightException(
+            ErrorCode.NOT_READY, "shard " + shard + " on " + self + " is still taking in a load");
+      }
+      return life.replica().awaitApplied(lastCommit).thenApply(_ -> view(life, version));
     } catch (HindsightException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }

@@ -96,11 +96,14 @@ final class SegmentShelf {
 
   /** Makes sure that pinned files are here and sound. It fails as {@code NOT_FOUND} otherwise. */
   void obtain(List<SegmentFile> files, List<String> nodes) throws IOException {
+    files.forEach(file -> keep(file.load(), true));
+    if (hasChecked(files)) {
+      return;
+    }
     upkeep.lock();
     try {
       List<String> sources = new ArrayList<>(nodes);
       for (SegmentFile file : files) {
-        keep(file.load(), true);
         if (!checked.contains(file)) {
           if (matches(file, path(file))) {
             checked.add(file);
@@ -112,6 +115,19 @@ final class SegmentShelf {
     } finally {
       upkeep.unlock();
     }
+  }
+
+  /** It does not wait for another load's files to be fetched. */
+  private synchronized boolean hasChecked(List<SegmentFile> files) {
+    return checked.containsAll(files);
+  }
+
+  private synchronized boolean forgetUnlessPinned(long load) {
+    if (pins.values().stream().flatMap(List::stream).anyMatch(file -> file.load() == load)) {
+      return false;
+    }
+    checked.removeIf(file -> file.load() == load);
+    return true;
   }
 
   private void fetch(SegmentFile file, List<String> sources) throws IOException {
@@ -165,13 +181,9 @@ final class SegmentShelf {
     try {
       for (Map.Entry<Long, Long> lease : Map.copyOf(expiryByLoad).entrySet()) {
         long load = lease.getKey();
-        if (lease.getValue() <= Timers.SYSTEM.nowMillis()
-            && pins.values().stream()
-                .flatMap(List::stream)
-                .noneMatch(file -> file.load() == load)) {
+        if (lease.getValue() <= Timers.SYSTEM.nowMillis() && forgetUnlessPinned(load)) {
           flush.run();
           Folders.delete(folderOf(load));
-          checked.removeIf(file -> file.load() == load);
           expiryByLoad.remove(load, lease.getValue());
         }
       }

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -194,8 +193,7 @@ class RecoveryTest {
     cluster.stop("c");
     write(LEFT, 10);
     cluster.amend(new LayoutChange.SplitShard(0));
-    Catalog split = cluster.ledger.latest();
-    cluster.server("a").open(3, split.version(), split.lastCommit(3)).join().close();
+    assertWhole("a");
     write(LEFT, 30);
     assertWhole("a");
 

@@ -33,6 +33,10 @@ public record Change(
     return new Change(clearedGraphs, deletes, inserts, List.of(), List.of());
   }
 
+  public boolean hasSegments() {
+    return !subtractedSegments.isEmpty() || !addedSegments.isEmpty();
+  }
+
   public Change withSegments(List<Path> subtracted, List<Path> added) {
     return new Change(clearedGraphs, deletes, inserts, subtracted, added);
   }

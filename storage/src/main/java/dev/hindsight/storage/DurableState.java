@@ -145,29 +145,33 @@ final class DurableState {
 
   private synchronized void append(long reached, List<Layer> pending, List<Segment> written)
       throws IOException {
-    publish(reached, Stream.concat(segments.stream(), written.stream()).toList(), pending, written);
+    publish(
+        reached,
+        Stream.concat(segments.stream(), written.stream()).toList(),
+        Renumbering.replacing(timeline, pending, written));
   }
 
-  private synchronized void replace(List<Segment> inputs, List<Segment> written)
-      throws IOException {
-    List<Segment> next = new ArrayList<>(segments);
-    int from = next.indexOf(inputs.getFirst());
-    next.subList(from, from + inputs.size()).clear();
-    next.addAll(from, written);
-    publish(version, next, inputs, written);
-    for (Segment input : inputs) {
-      Files.delete(input.path);
+  private void replace(List<Segment> inputs, List<Segment> written) throws IOException {
+    Renumbering swap = Renumbering.replacing(timeline, inputs, written);
+    synchronized (timeline.renumbering) {
+      // Before this lock is taken, or flushes would wait for the loads above to be linked again.
+      swap.draft();
+      synchronized (this) {
+        List<Segment> next = new ArrayList<>(segments);
+        int from = next.indexOf(inputs.getFirst());
+        next.subList(from, from + inputs.size()).clear();
+        next.addAll(from, written);
+        publish(version, next, swap);
+        for (Segment input : inputs) {
+          Files.delete(input.path);
+        }
+      }
     }
   }
 
-  private void publish(
-      long reached, List<Segment> next, List<? extends Layer> old, List<Segment> written)
-      throws IOException {
-
+  private void publish(long reached, List<Segment> next, Renumbering swap) throws IOException {
     Manifest.of(reached, next).publish(directory);
-    if (!old.isEmpty()) {
-      timeline.replace(old, written);
-    }
+    swap.publish();
     segments = List.copyOf(next);
     version = reached;
   }

@@ -20,23 +20,49 @@ final class Generation {
   /** The delta's commits whose terms are linked. Writing this publishes them. */
   private volatile int published;
 
-  /** For the thread that may write the delta. The caller is the one holder. */
-  Generation(long sealedVersion, Stack sealed, Delta delta) {
+  /** What most readers want, so it is made once. */
+  private volatile Stack newest;
+
+  /** The caller is the one holder. */
+  Generation(long sealedVersion, Stack sealed, Delta empty) {
+    this(sealedVersion, sealed, empty, 0);
+  }
+
+  private Generation(long sealedVersion, Stack sealed, Delta delta, int commits) {
     this.sealedVersion = sealedVersion;
     this.sealed = sealed;
     this.delta = delta;
-    published = delta.commits();
-    deltaLink = Link.of(sealed, delta.at(Long.MAX_VALUE, published), delta.termCapacity());
+    Layer recent = delta.at(Long.MAX_VALUE, commits);
+    deltaLink = Link.of(sealed.terms, recent, delta.termCapacity());
+    newest = stackWith(recent);
+    published = commits;
     forEachSegment(Segment::retain);
   }
 
-  void commit(long version) {
-    deltaLink.extend(sealed, delta.commit(version));
+  /**
+   * The same on other sealed layers, as far as the delta has come. The caller is its one holder.
+   */
+  Generation restacked(Stack other) {
+    return new Generation(sealedVersion, other, delta, published);
+  }
+
+  /** Publishes the delta's further commits. For the thread that may write it. */
+  void follow() {
+    Layer recent = delta.at(Long.MAX_VALUE, delta.commits());
+    deltaLink.extend(sealed.terms, recent);
+    newest = stackWith(recent);
     published = delta.commits();
   }
 
   Stack at(long version) {
     Layer recent = delta.at(version, published);
+    Stack made = newest;
+    return made != sealed && made.layers[made.layers.length - 1] == recent
+        ? made
+        : stackWith(recent);
+  }
+
+  private Stack stackWith(Layer recent) {
     return recent.termCount() == 0 ? sealed : sealed.plus(recent, deltaLink);
   }
 
@@ -52,7 +78,7 @@ final class Generation {
   }
 
   private void forEachSegment(Consumer<Segment> action) {
-    for (Layer layer : sealed.layers) {
+    for (Layer layer : sealed.terms.list()) {
       if (layer instanceof Segment segment) {
         action.accept(segment);
       }
@@ -66,6 +92,7 @@ final class Generation {
 
   private final class View implements ShardView {
     private final Stack stack;
+    private final Numbering terms;
     private final Slice scratch = new Slice();
     private boolean closed;
 
@@ -75,35 +102,36 @@ final class Generation {
 
     View(Stack stack) {
       this.stack = stack;
+      terms = stack.terms;
     }
 
     @Override
     public int find(byte[] array, int offset, int length) {
-      return stack.find(array, offset, length, scratch);
+      return terms.find(array, offset, length, scratch);
     }
 
     @Override
     public void read(int id, Slice into) {
-      stack.read(id, into);
+      terms.read(id, into);
     }
 
     @Override
     public void warmFinds(long[] hashes, int count) {
-      if (stack.largest() != null) {
-        touched += stack.largest().dictionary.warmFinds(hashes, count);
+      if (terms.largest() != null) {
+        touched += terms.largest().dictionary.warmFinds(hashes, count);
       }
     }
 
     @Override
     public void warmReads(int[] ids, int from, int to) {
-      if (stack.largest() != null) {
-        touched += stack.largest().dictionary.warmReads(Arrays.copyOfRange(ids, from, to));
+      if (terms.largest() != null) {
+        touched += terms.largest().dictionary.warmReads(Arrays.copyOfRange(ids, from, to));
       }
     }
 
     @Override
     public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {
-      Segment largest = stack.largest();
+      Segment largest = terms.largest();
       if (largest != null) {
         touched +=
             (subjects ? largest.forward : largest.backward)

@@ -1,12 +1,14 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates between a layer's ordinals and the ids of its {@link Stack}. A term's id is its
- * ordinal in the lowest layer that has it, plus that layer's base. The link of a growing delta is
- * extended by one thread; readers may see some of the newer terms, which none of their rows use.
+ * Translates between a layer's ordinals and the ids of a {@link Numbering}. The link of a growing
+ * delta is extended by one thread; readers may see some of the newer terms, which none of their
+ * rows use.
  */
 final class Link {
   private static final int SLOTS_PER_FILTER_WORD = 8;
@@ -43,7 +45,7 @@ final class Link {
   /**
    * @param capacity the most terms that the layer will ever have
    */
-  static Link of(Stack below, Layer layer, int capacity) {
+  static Link of(Numbering below, Layer layer, int capacity) {
     int base = below.idCount();
     int[] ids = new int[base == 0 ? 0 : capacity + 1];
     if (base != 0) {
@@ -52,13 +54,31 @@ final class Link {
     return new Link(base, capacity, ids, layer.termCount());
   }
 
-  /** Takes over the ids of all of a segment's terms, by ordinal. */
-  static Link ofIds(int base, int[] ids) {
-    return new Link(base, ids.length - 1, base == 0 ? new int[0] : ids, ids.length - 1);
+  /** Merges the dictionaries. Linking one by one would look each term up in all earlier ones. */
+  static List<Link> ofRun(Numbering below, List<Segment> segments) {
+    int[][] ids = new int[segments.size()][];
+    int[] bases = new int[segments.size() + 1];
+    bases[0] = below.idCount();
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = new int[segments.get(i).termCount() + 1];
+      bases[i + 1] = Math.addExact(bases[i], segments.get(i).termCount());
+    }
+    Slice scratch = new Slice();
+    int id = 0;
+    for (TermUnion union = new TermUnion(segments); union.advance(); ) {
+      if (union.isNew) {
+        int known = below.find(union.term.array(), 0, union.term.length(), scratch);
+        id = known != 0 ? known : bases[union.segment] + union.ordinal;
+      }
+      ids[union.segment][union.ordinal] = id;
+    }
+    return IntStream.range(0, ids.length)
+        .mapToObj(i -> new Link(bases[i], ids[i].length - 1, ids[i], ids[i].length - 1))
+        .toList();
   }
 
   /** Takes in the terms that a delta has gained. */
-  void extend(Stack below, Layer layer) {
+  void extend(Numbering below, Layer layer) {
     if (base != 0) {
       resolve(below, layer, linked, ids);
       index(layer.termCount());
@@ -99,7 +119,7 @@ final class Link {
     }
   }
 
-  private static void resolve(Stack below, Layer layer, int done, int[] ids) {
+  private static void resolve(Numbering below, Layer layer, int done, int[] ids) {
     Slice term = new Slice();
     Slice scratch = new Slice();
     for (int ordinal = done + 1; ordinal <= layer.termCount(); ordinal++) {

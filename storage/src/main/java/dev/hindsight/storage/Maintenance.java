@@ -70,6 +70,12 @@ final class Maintenance {
     }
   }
 
+  synchronized void runSoon(Work work) {
+    if (stopped == null) {
+      start(work);
+    }
+  }
+
   private void start(Work work) {
     running++;
     Background.THREADS.execute(() -> attempt(work));

@@ -9,9 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,14 +22,17 @@ import java.util.concurrent.CompletableFuture;
  * that write, as {@code NOT_READY}, until too much waits in memory.
  */
 public final class ShardStore implements AutoCloseable {
-  private final Path directory;
+
   private final Timeline timeline;
   private final DurableState durable;
   private final Maintenance maintenance;
+  private final PreparedLoads loads;
 
   private ShardStore(Path directory, long version, List<Segment> segments) {
-    this.directory = directory;
-    timeline = new Timeline(version, Stack.EMPTY.rebuilt(List.copyOf(segments)));
+
+    timeline =
+        new Timeline(version, Stack.of(Numbering.EMPTY, List.of()).plus(List.copyOf(segments)));
+    loads = new PreparedLoads(directory, timeline);
     durable = new DurableState(directory, timeline, segments);
     maintenance = new Maintenance(timeline, durable);
     maintenance.mergeSoon();
@@ -99,88 +100,40 @@ public final class ShardStore implements AutoCloseable {
   }
 
   /**
-   * Applies a change atomically, at a version above {@link #appliedVersion}. A small one touches no
-   * file, and waits only if flushes are far behind. Segment files are checked and hard-linked, so
-   * they must be on the store's file system; the caller keeps its own names for them, and may
-   * remove those at any time. A bad file fails the call and changes nothing.
+   * Does the slow part of applying a change's segments, while other changes go on being applied.
+   * The files are checked and hard-linked, so they must be on the store's file system. If the
+   * caller deletes its own names for them first, a scrub undoes this. A failure changes nothing.
    */
-  public void apply(long version, Change change) {
-    apply(version, change, Map.of());
-  }
-
-  /**
-   * Does the slow part of applying some segments beforehand, while changes go on being applied. The
-   * files must not change before they are.
-   */
-  public Rehearsal rehearse(List<Path> files) {
-    List<Segment> segments = new ArrayList<>();
-    Generation generation = timeline.hold(Long.MAX_VALUE);
+  public void prepare(Change change) {
+    maintenance.checkInService();
     try {
-      for (Path file : files) {
-        segments.add(Segment.open(file, false));
-      }
-      return new Rehearsal(generation.sealed, segments);
+      loads.prepare(change);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
-    } finally {
-      segments.forEach(Segment::release);
-      generation.release();
     }
   }
 
-  /** Like {@link #apply(long, Change)}, using up rehearsals of the change's two lists of files. */
-  public void apply(long version, Change change, Map<List<Path>, Rehearsal> rehearsed) {
-    maintenance.checkInService();
+  public boolean isPrepared(Change change) {
+    return loads.isPrepared(change);
+  }
+
+  /**
+   * Applies a change atomically, at a version above {@link #appliedVersion}, after {@linkplain
+   * #prepare preparing} it if need be. A small or prepared one touches no file, and waits only if
+   * flushes are far behind.
+   */
+  public void apply(long version, Change change) {
     if (version <= timeline.applied()) {
       throw new IllegalArgumentException(
           "version %d is not above %d".formatted(version, timeline.applied()));
     }
-    List<Segment> subtracted = new ArrayList<>();
-    List<Segment> added = new ArrayList<>();
-    try {
-      List<Path> links = new ArrayList<>();
-      adopt(change.subtractedSegments(), true, subtracted, links);
-      adopt(change.addedSegments(), false, added, links);
-      Map<Layer, Rehearsal> rehearsals = new HashMap<>();
-      rehearsed.forEach(
-          (files, rehearsal) -> {
-            if (files.equals(change.addedSegments())) {
-              rehearsals.put(added.getFirst(), rehearsal);
-            } else if (files.equals(change.subtractedSegments())) {
-              rehearsals.put(subtracted.getFirst(), rehearsal);
-            }
-          });
-      maintenance.run(
-          () -> {
-            if (timeline.apply(version, change, subtracted, added, rehearsals)) {
-              maintenance.flushSoon();
-            }
-          });
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    } finally {
-      subtracted.forEach(Segment::release);
-      added.forEach(Segment::release);
-    }
-  }
-
-  /** On failure, removes all the links that the change has made so far. */
-  private void adopt(List<Path> files, boolean negated, List<Segment> opened, List<Path> links)
-      throws IOException {
-    try {
-      for (Path file : files) {
-        if (Files.notExists(file)) {
-          throw StoredFile.damaged(file, "it is missing");
-        }
-        links.add(Files.createLink(Segment.newPath(directory), file));
-        opened.add(Segment.open(links.getLast(), negated));
-      }
-    } catch (IOException | RuntimeException failure) {
-      for (Path link : links) {
-        Files.delete(link);
-      }
-      throw failure;
-    }
+    prepare(change);
+    maintenance.run(
+        () -> {
+          if (timeline.apply(version, change, loads.take(change))) {
+            maintenance.flushSoon();
+          }
+        });
   }
 
   public long appliedVersion() {
@@ -233,6 +186,7 @@ public final class ShardStore implements AutoCloseable {
    */
   public void scrub() {
     maintenance.run(() -> durable.verify(false));
+    loads.takeAbandoned().forEach(load -> maintenance.runSoon(() -> loads.drop(load)));
     maintenance.resume();
   }
 

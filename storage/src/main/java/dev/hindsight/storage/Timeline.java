@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -28,6 +27,9 @@ final class Timeline {
 
   private static final int MIN_DELTA_ENTRIES = 256;
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Held through a slow {@link Renumbering}. Applying and flushing never take it. */
+  final Object renumbering = new Object();
 
   /** Newest first. Empty once closed. */
   private volatile Generation[] generations;
@@ -79,31 +81,31 @@ final class Timeline {
     return open()[0];
   }
 
-  /** Applies a change, with its segments opened. Returns whether that sealed anything. */
-  synchronized boolean apply(
-      long version,
-      Change change,
-      List<Segment> subtracted,
-      List<Segment> added,
-      Map<Layer, Rehearsal> rehearsals) {
+  Stack sealed() {
+    return current().sealed;
+  }
+
+  /** Applies a change, with its segments prepared. Returns whether that sealed anything. */
+  synchronized boolean apply(long version, Change change, PreparedLoads.Load load) {
     long entries =
         (long) change.clearedGraphs().size() + change.deletes().size() + change.inserts().size();
-    boolean large = entries > MAX_DELTA_ENTRIES || !subtracted.isEmpty() || !added.isEmpty();
+    boolean large = entries > MAX_DELTA_ENTRIES || change.hasSegments();
     boolean full = entries > 0 && !current().delta.hasRoomFor(entries);
     if (large) {
-      List<Layer> layers = new ArrayList<>(subtracted);
+      List<Layer> layers = new ArrayList<>(load.subtracted());
       fill(change, layers);
-      layers.addAll(added);
-      seal(version, layers, rehearsals, 0);
+      layers.addAll(load.added());
+      seal(version, layers, 0);
     } else if (entries > 0) {
       if (full) {
-        seal(applied, List.of(), Map.of(), (int) entries);
+        seal(applied, List.of(), (int) entries);
       }
       Generation current = current();
       change.clearedGraphs().forEach(current.delta::clear);
       change.deletes().forEach(quad -> current.delta.put(quad, true));
       change.inserts().forEach(quad -> current.delta.put(quad, false));
-      current.commit(version);
+      current.delta.commit(version);
+      current.follow();
     }
     applied = version;
     return large || full;
@@ -128,14 +130,14 @@ final class Timeline {
   /** Seals the delta, so that the sealed layers are the state at the applied version. */
   synchronized long seal() {
     if (current().delta.size() > 0) {
-      seal(applied, List.of(), Map.of(), 0);
+      seal(applied, List.of(), 0);
     }
     return applied;
   }
 
-  private void seal(long version, List<Layer> more, Map<Layer, Rehearsal> rehearsals, int room) {
+  private void seal(long version, List<Layer> more, int room) {
     Generation current = current();
-    Stack sealed = current.at(Long.MAX_VALUE).plus(more, rehearsals);
+    Stack sealed = current.at(Long.MAX_VALUE).plus(more);
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
     Generation next = new Generation(version, sealed, new Delta(capacity));
@@ -146,33 +148,22 @@ final class Timeline {
   }
 
   /**
-   * Swaps a run of sealed layers for others that mean the same. For one thread at a time. The slow
-   * part, linking, mostly happens while changes go on being applied.
+   * Puts a restacked generation in the place of the current one, unless that has changed meanwhile.
+   * It takes over the caller's hold on it either way.
    */
-  void replace(List<? extends Layer> old, List<Segment> replacement) {
-    Stack before = current().sealed;
-    List<Layer> layers = new ArrayList<>(before.list());
-    int from = layers.indexOf(old.getFirst());
-    layers.subList(from, from + old.size()).clear();
-    layers.addAll(from, replacement);
-    Stack linked = before.rebuilt(layers);
-    int seen = before.layers.length;
-    while (true) {
-      synchronized (this) {
-        Generation current = current();
-        List<Layer> since = current.sealed.list().subList(seen, current.sealed.layers.length);
-        layers.addAll(since);
-        seen += since.size();
-        // A load that came meanwhile takes as long to link, and must not hold up changes either.
-        if (since.stream().noneMatch(Segment.class::isInstance)) {
-          Generation[] next = generations.clone();
-          next[0] = new Generation(current.sealedVersion, linked.rebuilt(layers), current.delta);
-          generations = next;
-          current.release();
-          return;
-        }
+  synchronized boolean swap(Generation expected, Generation restacked) {
+    Generation unwanted = restacked;
+    try {
+      if (current() == expected) {
+        restacked.follow();
+        Generation[] next = generations.clone();
+        next[0] = restacked;
+        generations = next;
+        unwanted = expected;
       }
-      linked = linked.rebuilt(layers);
+      return unwanted == expected;
+    } finally {
+      unwanted.release();
     }
   }
 

@@ -80,15 +80,13 @@ class ModelTest {
     held.keySet().forEach(ShardView::close);
   }
 
-  /** Segments are often rehearsed first, and the store then changes before they are applied. */
+  /** Segments are often prepared first, and the store then changes before they are applied. */
   private void apply(ShardStore store, Change change) {
-    Map<List<Path>, Rehearsal> rehearsed = new HashMap<>();
-    for (List<Path> files : List.of(change.subtractedSegments(), change.addedSegments())) {
-      if (!files.isEmpty() && random.nextInt(3) > 0) {
-        rehearsed.put(files, store.rehearse(files));
-      }
+    boolean early = change.hasSegments() && random.nextInt(3) > 0;
+    if (early) {
+      store.prepare(change);
     }
-    while (!rehearsed.isEmpty() && random.nextInt(3) > 0) {
+    while (early && random.nextInt(3) > 0) {
       apply(store, change());
       if (random.nextBoolean()) {
         store.flush();
@@ -102,7 +100,7 @@ class ModelTest {
     quads.addAll(change.inserts());
     change.addedSegments().forEach(file -> quads.addAll(contents.get(file)));
     long version = history.lastKey() + 1 + random.nextInt(3);
-    store.apply(version, change, rehearsed);
+    store.apply(version, change);
     history.put(version, quads);
     log.put(version, change);
   }

@@ -18,7 +18,7 @@ import java.util.zip.CheckedInputStream;
  * @param checksum the CRC-32C of the whole file
  */
 public record SegmentFile(long load, int number, long length, long checksum) {
-  
+
   public static final int CHUNK_BYTES = 2 << 20;
 
   private static final int READ_BYTES = 64 << 10;

@@ -1,0 +1,103 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each term of some layers one id: its ordinal in the first layer that has it, plus the
+ * number of terms in the layers before that. The order is not that of the layers' rows, and a layer
+ * may be here before its rows count. Immutable.
+ */
+final class Numbering {
+  static final Numbering EMPTY = new Numbering(new Layer[0], new Link[0]);
+
+  private final Layer[] layers;
+  private final Link[] links;
+
+  private Numbering(Layer[] layers, Link[] links) {
+    this.layers = layers;
+    this.links = links;
+  }
+
+  Numbering plus(Layer layer, Link link) {
+    Numbering longer = resized(layers.length + 1);
+    longer.layers[layers.length] = layer;
+    longer.links[layers.length] = link;
+    return longer;
+  }
+
+  /**
+   * A numbering of other layers, which keeps the links of those that it starts with too. It takes
+   * time in proportion to the terms of the rest.
+   */
+  Numbering rebuilt(List<Layer> wanted) {
+    Numbering next = resized(sharedLayers(wanted));
+    while (next.layers.length < wanted.size()) {
+      List<Layer> rest = wanted.subList(next.layers.length, wanted.size());
+      List<Segment> run =
+          rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
+      List<Link> added =
+          run.size() < 2 || next.layers.length == 0
+              ? List.of(Link.of(next, rest.getFirst(), rest.getFirst().termCount()))
+              : Link.ofRun(next, run);
+      for (int i = 0; i < added.size(); i++) {
+        next = next.plus(rest.get(i), added.get(i));
+      }
+    }
+    return next;
+  }
+
+  /** How many of the first layers are the very same, and so number their terms alike. */
+  int sharedLayers(List<Layer> other) {
+    int same = 0;
+    while (same < Math.min(layers.length, other.size()) && layers[same] == other.get(same)) {
+      same++;
+    }
+    return same;
+  }
+
+  private Numbering resized(int size) {
+    return new Numbering(Arrays.copyOf(layers, size), Arrays.copyOf(links, size));
+  }
+
+  List<Layer> list() {
+    return List.of(layers);
+  }
+
+  Link linkOf(Layer layer) {
+    return links[Arrays.asList(layers).indexOf(layer)];
+  }
+
+  /** The first layer, if it is a segment. Merges keep most rows there, and its ordinals are ids. */
+  @Nullable Segment largest() {
+    return layers.length > 0 && layers[0] instanceof Segment segment ? segment : null;
+  }
+
+  int idCount() {
+    int last = layers.length - 1;
+    return last < 0 ? 0 : Math.addExact(links[last].base, layers[last].termCount());
+  }
+
+  /** A term's id, or 0. The scratch slice is overwritten. */
+  int find(byte[] array, int offset, int length, Slice scratch) {
+    long hash = Term.hash(array, offset, length);
+    for (int place = 0; place < layers.length; place++) {
+      int ordinal = layers[place].find(hash, array, offset, length, scratch);
+      if (ordinal != 0) {
+        return links[place].base + ordinal;
+      }
+    }
+    return 0;
+  }
+
+  void read(int id, Slice into) {
+    int place = 0;
+    while (place + 1 < layers.length && id > links[place + 1].base) {
+      place++;
+    }
+    layers[place].read(id - links[place].base, into);
+  }
+}

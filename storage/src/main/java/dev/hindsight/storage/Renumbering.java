@@ -1,0 +1,91 @@
+package dev.hindsight.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * One change to the sealed layers of a {@link Timeline} that changes no version's content. The
+ * linking that it needs is done on the caller's thread, while changes go on being applied.
+ *
+ * <p>A numbering has its segments first and its deltas last, so a flush links little. Any other
+ * change may link for minutes, and is made under {@link Timeline#renumbering} so that it does so
+ * once.
+ */
+final class Renumbering {
+  private final Timeline timeline;
+  private final UnaryOperator<List<Layer>> numbered;
+  private final UnaryOperator<List<Layer>> stacked;
+  private Numbering draft = Numbering.EMPTY;
+
+  private Renumbering(
+      Timeline timeline, UnaryOperator<List<Layer>> numbered, UnaryOperator<List<Layer>> stacked) {
+    this.timeline = timeline;
+    this.numbered = numbered;
+    this.stacked = stacked;
+  }
+
+  /** Numbers the terms of segments whose rows do not count yet. */
+  static Renumbering admitting(Timeline timeline, List<Segment> segments) {
+    int place =
+        (int) timeline.sealed().terms.list().stream().takeWhile(Segment.class::isInstance).count();
+    return new Renumbering(
+        timeline, layers -> spliced(layers, place, List.of(), segments), layers -> layers);
+  }
+
+  /** Forgets segments that were admitted, and whose rows never will count. */
+  static Renumbering dismissing(Timeline timeline, List<Segment> segments) {
+    return new Renumbering(
+        timeline, layers -> spliced(layers, 0, segments, List.of()), layers -> layers);
+  }
+
+  /** Swaps a run of the stack for segments that mean the same, and may include some of it. */
+  static Renumbering replacing(Timeline timeline, List<? extends Layer> old, List<Segment> fresh) {
+    List<? extends Layer> leaving = old.stream().filter(layer -> !fresh.contains(layer)).toList();
+    List<Segment> coming = fresh.stream().filter(segment -> !old.contains(segment)).toList();
+    return new Renumbering(
+        timeline,
+        layers -> spliced(layers, firstOf(layers, leaving), leaving, coming),
+        layers -> spliced(layers, firstOf(layers, old), old, fresh));
+  }
+
+  private static int firstOf(List<Layer> layers, List<? extends Layer> some) {
+    return (int) layers.stream().takeWhile(layer -> !some.contains(layer)).count();
+  }
+
+  private static List<Layer> spliced(
+      List<Layer> layers, int place, List<? extends Layer> leaving, List<Segment> coming) {
+    List<Layer> next = new ArrayList<>(layers);
+    next.removeAll(leaving);
+    next.addAll(place, coming);
+    return next;
+  }
+
+  /** Does the linking that is needed as things stand, so that publishing has little left. */
+  void draft() {
+    Generation current = timeline.hold(Long.MAX_VALUE);
+    try {
+      draft(current.sealed);
+    } finally {
+      current.release();
+    }
+  }
+
+  private Stack draft(Stack sealed) {
+    List<Layer> wanted = numbered.apply(sealed.terms.list());
+    boolean ahead = draft.sharedLayers(wanted) > sealed.terms.sharedLayers(wanted);
+    draft = (ahead ? draft : sealed.terms).rebuilt(wanted);
+    return Stack.of(draft, stacked.apply(sealed.list()));
+  }
+
+  void publish() {
+    for (boolean done = false; !done; ) {
+      Generation current = timeline.hold(Long.MAX_VALUE);
+      try {
+        done = timeline.swap(current, current.restacked(draft(current.sealed)));
+      } finally {
+        current.release();
+      }
+    }
+  }
+}
