@@ -129,9 +129,13 @@ public final class LedgerServer implements AutoCloseable {
   }
 
   private Member open(Member.@Nullable Waiver granted) throws IOException {
+    boolean hadRoom = folder.hasRoom();
     try {
       return new Member(members, folder, firstLayout, granted, entriesPerSnapshot);
     } catch (IOException | RuntimeException failure) {
+      if (!hadRoom || !folder.hasRoom()) {
+        throw new IOException("the ledger's disk is full", failure);
+      }
       LOG.warn(
           "The ledger's folder is damaged; it is set aside and copied anew from the other members: {}",
           HindsightException.of(failure).getMessage());

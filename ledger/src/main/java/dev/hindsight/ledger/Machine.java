@@ -41,6 +41,12 @@ final class Machine extends BaseStateMachine {
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private volatile Runnable onAdvance = () -> {};
 
+  private final Runnable onLogFailure;
+
+  Machine(Runnable onLogFailure) {
+    this.onLogFailure = onLogFailure;
+  }
+
   Feed feed() {
     return feed;
   }
@@ -65,6 +71,12 @@ final class Machine extends BaseStateMachine {
     super.initialize(server, group, raftStorage);
     storage.init(raftStorage);
     load();
+  }
+
+  /** It comes before the append fails. Ratis never writes this log again. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    onLogFailure.run();
   }
 
   /** Ratis pauses the machine before it puts a leader's snapshot in place. */

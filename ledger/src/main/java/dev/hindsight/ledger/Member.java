@@ -49,8 +49,8 @@ final class Member implements AutoCloseable {
   private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final long life = ThreadLocalRandom.current().nextLong();
-  private final Machine machine = new Machine();
-  private final ReadService reads = new ReadService(machine);
+  private final Machine machine;
+  private final ReadService reads;
   private final Members members;
   private final MemberFolder folder;
   private final Layout firstLayout;
@@ -82,6 +82,8 @@ final class Member implements AutoCloseable {
     restore = waiver == null ? null : waiver.restore;
     this.firstLayout = firstLayout;
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
+    machine = new Machine(gate::fail);
+    reads = new ReadService(machine);
     Parameters parameters = new Parameters();
     parameters.put(RaftOverWire.SENDER, new RaftSender(members, gate), RaftSender.class);
     server =
@@ -143,7 +145,7 @@ final class Member implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> submit(Decoder in, byte[] request) {
-    if (!raft.getInfo().isLeaderReady()) {
+    if (!raft.getInfo().isLeaderReady() || hasFailed()) {
       throw notReady(trusted ? "does not lead the ledger" : "is " + state());
     }
     // Decoding it here keeps out of the log anything that members could not apply.
@@ -161,8 +163,13 @@ final class Member implements AutoCloseable {
     return new HindsightException(ErrorCode.NOT_READY, members.self() + " " + why);
   }
 
-  boolean isAlive() {
-    return raft.getInfo().isAlive();
+  /** One whose log has failed goes on answering readers for as long as it could not start again. */
+  boolean isAlive() throws IOException {
+    return hasFailed() ? !folder.hasRoom() : raft.getInfo().isAlive();
+  }
+
+  private boolean hasFailed() {
+    return gate.stage() == StartGate.Stage.FAILED;
   }
 
   boolean isTrusted() {
@@ -177,7 +184,7 @@ final class Member implements AutoCloseable {
     if (refusal != null) {
       return LedgerAdmin.NOT_RESTORED + refusal;
     }
-    if (!trusted) {
+    if (!trusted || hasFailed()) {
       return "waiting for " + gate.waitingFor();
     }
     if (lostCommits) {
@@ -195,7 +202,7 @@ final class Member implements AutoCloseable {
     return new MemberStatus(
         members.self(),
         life,
-        trusted,
+        trusted && !hasFailed(),
         damaged,
         Objects.toString(raft.getInfo().getLeaderId(), ""),
         raft.getInfo().getCurrentTerm(),
@@ -227,8 +234,7 @@ final class Member implements AutoCloseable {
       gate.fence(status().term());
       gate.hear(status(), members.statuses(members.others(), true, PROBE_TIMEOUT_MILLIS), true);
     }
-    if (gate.stage() != StartGate.Stage.SHUT
-        && (barrier == null || barrier.isCompletedExceptionally())) {
+    if (gate.takesAppends() && (barrier == null || barrier.isCompletedExceptionally())) {
       CompletableFuture<Receipt> opened = deliver(new Command.Open(firstLayout));
       Command.Restore then = restore;
       barrier = then == null ? opened : opened.thenCompose(_ -> deliver(then));
@@ -248,7 +254,7 @@ final class Member implements AutoCloseable {
   /** A trusted member's chores. */
   void tend() {
     long nowNanos = System.nanoTime();
-    if (raft.getInfo().getLeaderId() != null) {
+    if (raft.getInfo().getLeaderId() != null && !hasFailed()) {
       ledNanos = nowNanos;
     }
     cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;

@@ -34,6 +34,9 @@ final class MemberFolder implements AutoCloseable {
   private static final int FORMAT = 1;
   private static final String SNAPSHOT_MARKER = "hindsight-ledger";
 
+  /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
+  private static final long LEAST_ROOM_BYTES = 2 << 20;
+
   private final Path raft;
   private final Path damaged;
   private final FileChannel lock;
@@ -81,6 +84,11 @@ final class MemberFolder implements AutoCloseable {
       }
     }
     return raft;
+  }
+
+  boolean hasRoom() throws IOException {
+    return Files.getFileStore(requireNonNull(raft.getParent())).getUsableSpace()
+        >= LEAST_ROOM_BYTES;
   }
 
   boolean isDamaged() {

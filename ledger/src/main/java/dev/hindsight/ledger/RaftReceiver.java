@@ -109,7 +109,7 @@ final class RaftReceiver implements AutoCloseable {
   }
 
   private long lowestLeaderTerm() {
-    if (gate.stage() == StartGate.Stage.SHUT) {
+    if (!gate.takesAppends()) {
       throw notReady("it is waiting for " + gate.waitingFor());
     }
     return gate.lowestLeaderTerm();

@@ -3,6 +3,7 @@ package dev.hindsight.ledger;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -39,6 +41,8 @@ final class RaftSender implements RaftServerRpc {
   private static final long VOTE_TIMEOUT_MILLIS = 1_000;
   private static final long APPEND_TIMEOUT_MILLIS = 10_000;
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+
+  private static final long SNAPSHOT_RETRY_MILLIS = 250;
 
   private final Members members;
   private final StartGate gate;
@@ -115,12 +119,18 @@ final class RaftSender implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        call(
-            addressee(request.getServerRequest()),
-            Request.RAFT_SNAPSHOT,
-            request,
-            SNAPSHOT_TIMEOUT_MILLIS));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          call(
+              addressee(request.getServerRequest()),
+              Request.RAFT_SNAPSHOT,
+              request,
+              SNAPSHOT_TIMEOUT_MILLIS));
+    } catch (IOException failure) {
+      // Ratis rests between appends, but would read and offer the snapshot again at once.
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(SNAPSHOT_RETRY_MILLIS));
+      throw failure;
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * WARM    appends only           a majority without it is trusted, and will elect leaders
  * COLD    appends, and votes     for a log at least as good as the best that answered
  * TRUSTED plain Raft             once it has applied an entry written after this start
+ * FAILED  no votes, no appends   from a failed write to its log until it starts again
  * </pre>
  *
  * <p>Those that answered include a member of every majority that it was ever part of, so they know
@@ -25,7 +26,8 @@ final class StartGate {
     SHUT,
     WARM,
     COLD,
-    TRUSTED
+    TRUSTED,
+    FAILED
   }
 
   private final int memberCount;
@@ -61,6 +63,9 @@ final class StartGate {
    * @return whether the next round must
    */
   synchronized boolean hear(MemberStatus self, List<MemberStatus> others, boolean fenced) {
+    if (stage == Stage.FAILED) {
+      return false;
+    }
     int majority = memberCount / 2 + 1;
     List<MemberStatus> present = Stream.concat(Stream.of(self), others.stream()).toList();
     LogEnd best = Collections.max(present.stream().map(MemberStatus::log).toList());
@@ -109,7 +114,17 @@ final class StartGate {
   }
 
   synchronized void trust() {
-    stage = Stage.TRUSTED;
+    stage = stage == Stage.FAILED ? stage : Stage.TRUSTED;
+  }
+
+  /** Ratis would go on, and acknowledge a repeat of the entry that it holds only in memory. */
+  synchronized void fail() {
+    stage = Stage.FAILED;
+    waitingFor = "room on its disk";
+  }
+
+  synchronized boolean takesAppends() {
+    return stage != Stage.SHUT && stage != Stage.FAILED;
   }
 
   synchronized long lowestLeaderTerm() {
