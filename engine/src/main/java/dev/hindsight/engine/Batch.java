@@ -1,7 +1,10 @@
 package dev.hindsight.engine;
 
 import dev.hindsight.core.Terms;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,31 @@ public record Batch(int[][] columns, int size) {
       copy[slot] = null;
     }
     return new Batch(copy, size);
+  }
+
+  /** The same rows, with all other slots unbound. */
+  Batch only(int[] slots) {
+    int[][] kept = new int[columns.length][];
+    for (int slot : slots) {
+      kept[slot] = columns[slot];
+    }
+    return new Batch(kept, size);
+  }
+
+  /** One batch for each distinct tuple of some slots, each made when it is reached. */
+  Iterable<Batch> partition(int[] slots) {
+    TupleSet tuples = new TupleSet(slots.length);
+    int[][] keys = columns(slots);
+    List<IntStream.Builder> groups = new ArrayList<>();
+    for (int row = 0; row < size; row++) {
+      int tuple = tuples.add(keys, row);
+      if (tuple == groups.size()) {
+        groups.add(IntStream.builder());
+      }
+      groups.get(tuple).add(row);
+    }
+    List<int[]> rows = groups.stream().map(group -> group.build().toArray()).toList();
+    return () -> rows.stream().map(own -> select(own, own.length)).iterator();
   }
 
   /** The first {@code count} of the listed rows, in new columns. */

@@ -5,8 +5,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Probes the local shard once for each input row, reading matches straight into columns. */
 final class MatchOperator implements Operator {
@@ -20,10 +18,7 @@ final class MatchOperator implements Operator {
 
   MatchOperator(Plan.Match plan) {
     this.plan = plan;
-    operands =
-        Stream.of(plan.subject(), plan.predicate(), plan.object(), plan.graph())
-            .filter(Objects::nonNull)
-            .toList();
+    operands = plan.places();
     for (int place = 0; place < operands.size(); place++) {
       if (operands.get(place) instanceof Operand.Variable(int slot)) {
         slots[place] = slot;

@@ -31,6 +31,8 @@ public final class Operators {
       case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
       case Plan.ForEach(var slot, var parameter, var body) ->
           forEach(slot, parameter, compile(body));
+      case Plan.Correlated(var body, var keys, var slots) ->
+          new CorrelatedOperator(compile(body), keys, slots);
       case Plan.Group group -> new GroupOperator(group);
       case Plan.Order order -> new OrderOperator(order);
       case Plan.Distinct(var input, var slots) -> new DistinctOperator(compile(input), slots);
@@ -93,15 +95,9 @@ public final class Operators {
 
   private static Operator forEach(int slot, int parameter, Operator body) {
     return (run, input, sink) -> {
-      TupleSet seen = new TupleSet(1);
-      int[][] column = input.columns(new int[] {slot});
-      for (int row = 0; row < input.size(); row++) {
-        int value = column[0][row];
-        if (seen.addIfNew(column, row)
-            && !run.withParameter(
-                parameter,
-                run.terms().term(value),
-                () -> body.run(run, input.where(other -> column[0][other] == value), sink))) {
+      for (Batch rows : input.partition(new int[] {slot})) {
+        if (!run.withParameter(
+            parameter, run.terms().term(rows.value(slot, 0)), () -> body.run(run, rows, sink))) {
           return false;
         }
       }

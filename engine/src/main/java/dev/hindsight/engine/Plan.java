@@ -21,7 +21,24 @@ public sealed interface Plan {
       Operand object,
       @Nullable Operand graph,
       boolean firstOnly)
-      implements Plan {}
+      implements Plan {
+    /** The pattern with these three or four places. */
+    public static Match of(List<Operand> places, boolean firstOnly) {
+      return new Match(
+          places.get(0),
+          places.get(1),
+          places.get(2),
+          places.size() == 4 ? places.get(3) : null,
+          firstOnly);
+    }
+
+    /** Subject, predicate, object and, outside the default graph, the graph. */
+    public List<Operand> places() {
+      return graph == null
+          ? List.of(subject, predicate, object)
+          : List.of(subject, predicate, object, graph);
+    }
+  }
 
   /**
    * Binds a slot to the number of matches of a pattern that repeats no variable, without reading
@@ -63,8 +80,12 @@ public sealed interface Plan {
   record ForEach(int slot, int parameter, Plan body) implements Plan {}
 
   /**
-   * This and the next three see all solutions of their input, so they run once: on the unit batch.
+   * Runs a plan once for each distinct tuple of {@code keys}, on one row that binds only those, and
+   * joins the {@code slots} of its solutions to the rows with that tuple.
    */
+  record Correlated(Plan body, int[] keys, int[] slots) implements Plan {}
+
+  /** This and the next three see all solutions of their input, so they run on one row at a time. */
   record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}
 
   /** Sorts. Rows after the first {@code needed} may be left out. */

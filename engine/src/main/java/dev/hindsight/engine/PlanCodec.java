@@ -18,14 +18,8 @@ public final class PlanCodec {
 
   public static Encoder write(Encoder out, Plan plan) {
     return switch (plan) {
-      case Plan.Match(var subject, var predicate, var object, var graph, var firstOnly) ->
-          out.number(0)
-              .list(
-                  graph == null
-                      ? List.of(subject, predicate, object)
-                      : List.of(subject, predicate, object, graph),
-                  AlgebraCodec::writeOperand)
-              .bool(firstOnly);
+      case Plan.Match match ->
+          out.number(0).list(match.places(), AlgebraCodec::writeOperand).bool(match.firstOnly());
       case Plan.Sequence(var stages) ->
           out.number(1)
               .list(
@@ -61,6 +55,8 @@ public final class PlanCodec {
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
+      case Plan.Correlated(var body, var keys, var slots) ->
+          write(out.number(17), body).ints(keys).ints(slots);
       case Plan.External _ ->
           throw new IllegalArgumentException("only a gateway can run this plan");
     };
@@ -110,6 +106,7 @@ public final class PlanCodec {
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
+      case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
       default -> throw Decoder.malformed("unknown kind of plan");
     };
   }
@@ -126,12 +123,7 @@ public final class PlanCodec {
     if (places.size() != 3 && places.size() != 4) {
       throw Decoder.malformed("a pattern has " + places.size() + " places");
     }
-    return new Plan.Match(
-        places.get(0),
-        places.get(1),
-        places.get(2),
-        places.size() == 4 ? places.get(3) : null,
-        firstOnly);
+    return Plan.Match.of(places, firstOnly);
   }
 
   private static Plan count(Plan pattern, int slot) {

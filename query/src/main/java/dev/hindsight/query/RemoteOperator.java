@@ -17,6 +17,7 @@ import dev.hindsight.engine.fragment.Fragment;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.engine.fragment.Requests;
 import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -197,12 +198,15 @@ final class RemoteOperator implements Operator {
       Encoder head = new Encoder(fragmentBytes.length + 192);
       Requests.open(
           head,
-          shard.id(),
-          catalog.version(),
-          catalog.lastCommit(shard.id()),
-          firstPageRows(run),
-          run.query().deadline().remainingMillis(),
-          run.footprint() != null,
+          new Requests.Header(
+              shard.id(),
+              catalog.version(),
+              catalog.lastCommit(shard.id()),
+              firstPageRows(run),
+              run.query().deadline().remainingMillis(),
+              run.nowMillis(),
+              run.footprint() != null,
+              Fiber.isLong()),
           fragment,
           fragmentBytes,
           dataset,

@@ -63,6 +63,49 @@ class QueryEngineTest {
   }
 
   @Test
+  void aSubqueryInsideExistsSeesTheOuterRow() {
+    insert(0, "a p 1", "b p 2", "a q 1", "a q 2");
+    insert(2, "b q 3", "c p 3");
+    String outer = "SELECT ?d { ?d :p ?n FILTER ";
+    check(outer + "EXISTS { SELECT ?d { ?d :q ?m } ORDER BY ?m LIMIT 1 } }", "a", "b");
+    check(outer + "NOT EXISTS { SELECT ?d { ?d :q ?m } OFFSET 1 } }", "b", "c");
+    check(outer + "EXISTS { SELECT ?n { ?e :q ?m FILTER(?m > ?n) } ORDER BY ?m } }", "a", "b");
+    check(
+        outer
+            + "EXISTS { SELECT ?n { ?e :q ?m FILTER(?m > ?n) } GROUP BY ?n HAVING(COUNT(*) = 2) } }",
+        "a");
+    check(outer + "EXISTS { SELECT DISTINCT ?d { ?d :q ?m } OFFSET 1 } }");
+    check(outer + "EXISTS { ?d :q ?m { BIND(?n + 0 * RAND() AS ?r) } FILTER(?r = 2) } }", "b");
+    // A variable that the subquery does not select is its own.
+    check(
+        outer + "EXISTS { SELECT (COUNT(*) AS ?c) { ?d :q ?m } HAVING(COUNT(*) = 3) } }",
+        "a",
+        "b",
+        "c");
+  }
+
+  @Test
+  void anExistsOverManyOptionalVariablesIsExactOrRefused() {
+    insert(0, "a p 1");
+    check(unboundInExists(8), "a");
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED,
+        assertThrows(HindsightException.class, () -> stores.select(PREFIX + unboundInExists(40)))
+            .code());
+  }
+
+  /** No outer variable is bound, so the inner filter must not see the inner bindings either. */
+  private static String unboundInExists(int variables) {
+    String optionals = "";
+    String inner = "";
+    for (int i = 0; i < variables; i++) {
+      optionals += " OPTIONAL { ?d :q ?x" + i + " }";
+      inner += " ?d :p ?x" + i + " { FILTER(!BOUND(?x" + i + ")) }";
+    }
+    return "SELECT ?d { ?d :p ?n" + optionals + " FILTER EXISTS {" + inner + " } }";
+  }
+
+  @Test
   void pathsCrossStores() {
     insert(0, "a p b");
     insert(2, "b p c", "c p a", "c q 1");

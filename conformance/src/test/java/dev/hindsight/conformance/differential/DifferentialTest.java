@@ -37,12 +37,17 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class DifferentialTest {
   private static final int QUERIES_PER_WORLD = 100;
+
+  /** More queries for each world that the other engines are not asked about. */
+  private static final int CORRELATED_PER_WORLD = 30;
+
   private static final int PLANS_PER_QUERY = 2;
   private static final int MAX_REPORTED = 30;
 
   /** Worlds in which a long run once found a wrong answer. Every run includes them. */
   private static final int[] ONCE_WRONG = {
-    10227, 11757, 12033, 12470, 13948, 17178, 18040, 18561, 19755
+    612, 1098, 1419, 1530, 2862, 2973, 8304, 10227, 11172, 11859, 11757, 12033, 12470, 13948, 17178,
+    18040, 18561, 19755
   };
 
   private final Map<String, LongAdder> tallies = new ConcurrentSkipListMap<>();
@@ -108,8 +113,10 @@ class DifferentialTest {
           federation.insert(graph % shards.length, quads);
         }
       }
-      for (int i = 0; i < QUERIES_PER_WORLD && failures.size() < 500; i++) {
-        RandomQuery.Drawn query = new RandomQuery(random, world).draw();
+      int queries = QUERIES_PER_WORLD + (world.isPlain() ? 0 : CORRELATED_PER_WORLD);
+      for (int i = 0; i < queries && failures.size() < 500; i++) {
+        RandomQuery source = new RandomQuery(random, world);
+        RandomQuery.Drawn query = i < QUERIES_PER_WORLD ? source.draw() : source.drawCorrelated();
         String where =
             "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
         check(federation, world, query, new SplittableRandom(random.nextLong()), where);

@@ -150,11 +150,8 @@ class FragmentFuzzTest {
 
   /** Under a new name, or the replica would run its cached copy of the sound plan. */
   private static byte[] withMutatedPlan(byte[] open, Random random) {
-    Decoder in = new Decoder(open);
-    Encoder out = new Encoder();
-    for (int field = 0; field < 9; field++) {
-      out.number(in.number());
-    }
+    Decoder in = new Decoder(open, 1, open.length - 1);
+    Encoder out = Requests.Header.read(in).write(new Encoder());
     out.fixed(in.fixed() ^ random.nextLong()).fixed(in.fixed());
     byte[] plan = in.bytes();
     int end = new Encoder().raw(out.array(), 0, out.size()).bytes(plan).size();

@@ -59,6 +59,32 @@ final class RandomQuery {
     return new Drawn(select.substring(0, where), from.toString(), select.substring(where), ordered);
   }
 
+  /** A subquery inside an EXISTS, which {@link #draw} gives too seldom to test well. */
+  Drawn drawCorrelated() {
+    budget = 1 + random.nextInt(3);
+    String outer = triple() + " " + group();
+    String head = "SELECT " + variable() + " " + (oneIn(2) ? "?g" : "?p");
+    budget = 2 + random.nextInt(5);
+    inExists = true;
+    String inner =
+        (oneIn(3) ? element(true) + pick(" ", " OPTIONAL ", " MINUS ") : "")
+            + "{ "
+            + select()
+            + " }";
+    String test = oneIn(2) ? " FILTER(" + condition(1, true) + ")" : "";
+    return new Drawn(
+        head,
+        "",
+        " WHERE { "
+            + outer
+            + " FILTER "
+            + pick("EXISTS { ", "NOT EXISTS { ")
+            + inner
+            + test
+            + " } }",
+        false);
+  }
+
   private String select() {
     List<String> outer = scope;
     scope = new ArrayList<>();

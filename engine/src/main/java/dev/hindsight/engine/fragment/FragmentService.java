@@ -73,14 +73,10 @@ public final class FragmentService implements Network.Handler {
   }
 
   private CompletableFuture<byte[]> open(Decoder in) {
-    int shard = in.natural();
-    long version = in.number();
-    long lastCommit = in.number();
-    var first = new FragmentRun.Demand(Math.max(1, in.natural()), new CompletableFuture<>());
-    Deadline deadline = Deadline.afterMillis(in.number());
-    long nowMillis = in.number();
-    Footprint footprint = in.bool() ? new Footprint() : null;
-    boolean ofLongQuery = in.bool();
+    Requests.Header header = Requests.Header.read(in);
+    var first = new FragmentRun.Demand(Math.max(1, header.pageRows()), new CompletableFuture<>());
+    Deadline deadline = Deadline.afterMillis(header.millisLeft());
+    Footprint footprint = header.footprint() ? new Footprint() : null;
     Compiled code = compile(in);
     Dataset dataset = Requests.readDataset(in);
     Term[] parameters = new Term[code.parameterCount()];
@@ -91,16 +87,17 @@ public final class FragmentService implements Network.Handler {
     Fiber.start(
         loop,
         () -> {
-          if (ofLongQuery) {
+          if (header.ofLongQuery()) {
             Fiber.becomeLong();
           }
-          try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
+          try (ShardView view =
+              Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
             new FragmentRun(
                     view,
                     code.fragment(),
                     parameters,
                     dataset,
-                    nowMillis,
+                    header.nowMillis(),
                     deadline,
                     footprint,
                     cursors,

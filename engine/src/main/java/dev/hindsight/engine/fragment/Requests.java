@@ -5,7 +5,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Run;
-import dev.hindsight.wire.Fiber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
  *
  * <pre>
- * OPEN   shard, version, last commit, rows wanted, milliseconds left, now,
- *        whether to report a footprint, fragment, dataset,
+ * OPEN   header, fragment, dataset,
  *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
  * NEXT   cursor, rows wanted
  * CLOSE  cursor
@@ -29,25 +27,51 @@ public final class Requests {
 
   private Requests() {}
 
-  /** Writes an OPEN up to its key count. */
-  public static void open(
-      Encoder out,
+  /**
+   * What an OPEN says before its fragment.
+   *
+   * @param footprint whether to report what the fragment read
+   * @param ofLongQuery whether the query has computed for long, so that its work gives way
+   */
+  public record Header(
       int shard,
       long version,
       long lastCommit,
       int pageRows,
       long millisLeft,
+      long nowMillis,
       boolean footprint,
+      boolean ofLongQuery) {
+    /** Reads what follows the kind of request. */
+    public static Header read(Decoder in) {
+      return new Header(
+          in.natural(),
+          in.number(),
+          in.number(),
+          in.natural(),
+          in.number(),
+          in.number(),
+          in.bool(),
+          in.bool());
+    }
+
+    /** Writes the kind of request, and then this. */
+    public Encoder write(Encoder out) {
+      out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
+      out.number(pageRows).number(Math.max(0, millisLeft)).number(nowMillis);
+      return out.bool(footprint).bool(ofLongQuery);
+    }
+  }
+
+  /** Writes an OPEN up to its key count. */
+  public static void open(
+      Encoder out,
+      Header header,
       Fragment fragment,
       byte[] fragmentBytes,
       Dataset dataset,
       Run run) {
-    out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
-    out.number(pageRows)
-        .number(Math.max(0, millisLeft))
-        .number(run.nowMillis())
-        .bool(footprint)
-        .bool(Fiber.isLong());
+    header.write(out);
     out.raw(fragmentBytes, 0, fragmentBytes.length);
     writeGraphs(out, dataset.defaultGraphs());
     writeGraphs(out, dataset.namedGraphs());

@@ -208,10 +208,14 @@ final class CostModel {
         yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
       }
       case Operation.Subquery subquery -> {
-        Partial inner = alone(subquery.body(), flow);
+        Slots substituted = subquery.substituted();
+        Partial inner =
+            planner.apply(
+                subquery.body(),
+                Flow.unit(flow.origins().length).after(Variables.bound(substituted), 1));
         yield new Effect(
             joined(item, flow, modified(subquery, inner.flow())),
-            inner.micros(),
+            inner.micros() * Math.max(1, flow.distinct(substituted)),
             true,
             List.of(inner));
       }

@@ -11,6 +11,15 @@ import java.util.List;
 final class Modifiers {
   private Modifiers() {}
 
+  static Algebra input(Algebra modifier) {
+    return switch (modifier) {
+      case Algebra.Window it -> it.input();
+      case Algebra.Distinct it -> it.input();
+      case Algebra.Project it -> it.input();
+      default -> throw new IllegalArgumentException("it reads values: " + modifier);
+    };
+  }
+
   static List<Expression> expressions(Algebra modifier) {
     return switch (modifier) {
       case Algebra.Order(_, var keys) -> keys.stream().map(Algebra.SortKey::value).toList();

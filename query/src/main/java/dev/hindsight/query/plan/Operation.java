@@ -56,8 +56,13 @@ sealed interface Operation
 
   record Values(Algebra.Values values) implements Operation {}
 
-  /** Runs on its own. Its modifiers are listed from the outermost in; their inputs mean nothing. */
-  record Subquery(Block body, List<Algebra> modifiers) implements Operation {}
+  /**
+   * Runs on its own.
+   *
+   * @param modifiers from the outermost in; their inputs mean nothing
+   * @param substituted what it reads of an enclosing EXISTS. It runs once for each of their values.
+   */
+  record Subquery(Block body, List<Algebra> modifiers, Slots substituted) implements Operation {}
 
   record Service(Algebra.Service service) implements Operation {}
 

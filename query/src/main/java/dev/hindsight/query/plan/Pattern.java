@@ -2,6 +2,8 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
+import dev.hindsight.engine.Plan;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,14 @@ public record Pattern(Operand subject, Operand predicate, Operand object, @Nulla
     implements Operation {
   Slots variables() {
     return Slots.of(subject, predicate, object, graph);
+  }
+
+  Plan.Match match(boolean firstOnly) {
+    return new Plan.Match(subject, predicate, object, graph, firstOnly);
+  }
+
+  List<Operand> places() {
+    return match(false).places();
   }
 
   /** The predicate, unless it varies. */

@@ -10,9 +10,7 @@ import dev.hindsight.engine.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns choices into a plan for one catalog: it forms fragments, and drops what nothing reads. */
@@ -245,23 +243,13 @@ public final class PlanBuilder {
   }
 
   private Plan overlay(Pattern pattern) {
-    List<Operand> places =
-        Stream.of(pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph())
-            .filter(Objects::nonNull)
-            .toList();
+    List<Operand> places = pattern.places();
     int[] quad = IntStream.range(slots, slots + 4).toArray();
     slots += quad.length;
     List<Operand> copies = Arrays.stream(quad).<Operand>mapToObj(Operand.Variable::new).toList();
     Pattern stored = new Pattern(copies.get(0), copies.get(1), copies.get(2), copies.get(3));
     Fragment fragment =
-        new Fragment(
-            new Plan.Match(copies.get(0), copies.get(1), copies.get(2), copies.get(3), false),
-            slots + 1,
-            0,
-            new int[0],
-            quad,
-            quad,
-            false);
+        new Fragment(stored.match(false), slots + 1, 0, new int[0], quad, quad, false);
     List<Plan.Stage> stages = new ArrayList<>();
     for (int i = 0; i < places.size(); i++) {
       stages.add(stage(new Plan.Bind(quad[i], places.get(i))));
@@ -290,13 +278,9 @@ public final class PlanBuilder {
     Bound many = new Bound(bound.certain, bound.possible, false);
     Demand all = Demand.all(demand.live(), demand.distinct());
     return switch (item.operation()) {
-      case Pattern(var subject, var predicate, var object, var graph) -> {
-        Stream.of(subject, predicate, object, graph).filter(Objects::nonNull).forEach(this::noted);
-        yield new Plan.Match(
-            subject,
-            predicate,
-            object,
-            graph,
+      case Pattern pattern -> {
+        pattern.places().forEach(this::noted);
+        yield pattern.match(
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain)));
       }
@@ -327,6 +311,12 @@ public final class PlanBuilder {
       }
       case Operation.Subquery subquery -> {
         Slots visible = item.variables().possible().and(demand.live().plus(bound.possible));
+        if (!subquery.substituted().isEmpty()) {
+          yield new Plan.Correlated(
+              subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+              subquery.substituted().toArray(),
+              visible.toArray());
+        }
         yield bound.unit
             ? subquery(
                 subquery,
@@ -346,11 +336,12 @@ public final class PlanBuilder {
 
   private Plan subquery(Operation.Subquery subquery, int depth, Demand demand, long needed) {
     if (depth == subquery.modifiers().size()) {
-      return block(subquery.body(), Bound.NOTHING, demand);
+      Slots given = subquery.substituted();
+      return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
     }
     Algebra modifier = subquery.modifiers().get(depth);
     Plan count =
-        shipped == null && mode == Mode.FRAGMENTS
+        shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()
             ? QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets())
             : null;
     if (count != null) {

@@ -125,7 +125,8 @@ public final class Planner {
             case BIND_OBJECT -> bound.minus(Slots.of(pattern.subject()));
             case FETCH -> bound.minus(Slots.of(pattern.subject(), pattern.object()));
           };
-      case Operation.Subquery _, Operation.Values _, Operation.Minus _ -> Slots.NONE;
+      case Operation.Subquery subquery -> subquery.substituted();
+      case Operation.Values _, Operation.Minus _ -> Slots.NONE;
       default -> bound;
     };
   }

@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
         && body.items().size() == 1
         && body.items().getFirst().operation() instanceof Pattern pattern
         && !(pattern.predicate() instanceof Operand.Parameter)
-        && places(pattern).filter(Operand.Variable.class::isInstance).count()
+        && pattern.places().stream().filter(Operand.Variable.class::isInstance).count()
             == pattern.variables().size()
         && aggregates.stream()
             .allMatch(
@@ -73,7 +72,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
     int[] slots =
         ((Algebra.Group) modifier).aggregates().stream().mapToInt(Aggregate::slot).toArray();
     int[] parameters =
-        places(whole)
+        whole.places().stream()
             .flatMap(
                 place ->
                     place instanceof Operand.Parameter(int index)
@@ -87,9 +86,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
       Pattern pattern =
           new Pattern(
               whole.subject(), new Operand.Constant(predicate), whole.object(), whole.graph());
-      Plan.Match match =
-          new Plan.Match(
-              pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph(), false);
+      Plan.Match match = pattern.match(false);
       long stores = sources.of(item.id()) & catalog.summary().stores(predicate);
       long apart = pattern.graph() == null ? apart(catalog, predicate, stores) : stores;
       BiFunction<Fragment, Long, Operator> remote =
@@ -204,10 +201,5 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
                       int no = run.terms().intern(Term.FALSE);
                       return marks.where(row -> marks.value(spareSlot, row) == no).pushTo(sink);
                     }));
-  }
-
-  private static Stream<Operand> places(Pattern pattern) {
-    return Stream.of(pattern.subject(), pattern.predicate(), pattern.object(), pattern.graph())
-        .filter(Objects::nonNull);
   }
 }

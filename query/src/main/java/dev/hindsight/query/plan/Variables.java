@@ -47,9 +47,9 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
         nodes.and(other.nodes));
   }
 
+  /** A selected variable is in scope even if nothing binds it, since an EXISTS may. */
   Variables project(Slots slots) {
-    return new Variables(
-        certain.and(slots), possible.and(slots), mentioned.and(slots), nodes.and(slots));
+    return new Variables(certain.and(slots), slots, slots, nodes.and(slots));
   }
 
   /** Works these out for algebra, each piece once. */

@@ -1,0 +1,86 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * The pattern of an EXISTS. An outer variable is substituted only in the rows that bind it, so
+ * where that makes a difference, the pattern is planned both with it and without.
+ */
+final class ExistsCases {
+  /** Each such variable doubles the pattern. A shape that grows past this is refused. */
+  static final int MAX_ITEMS = 8192;
+
+  private final Numbering numbering;
+  private final Variables.Analysis analysis;
+  private final BiFunction<Algebra, Context, Block> blocks;
+
+  ExistsCases(
+      Numbering numbering,
+      Variables.Analysis analysis,
+      BiFunction<Algebra, Context, Block> blocks) {
+    this.numbering = numbering;
+    this.analysis = analysis;
+    this.blocks = blocks;
+  }
+
+  /** The block that tests rows with the variables {@code left}. */
+  Block of(Algebra pattern, Variables left, Context context) {
+    Slots unsure =
+        isPlain(pattern)
+            ? Slots.NONE
+            : left.possible()
+                .minus(left.certain())
+                .minus(context.substituted())
+                .and(analysis.of(pattern).mentioned());
+    return cases(pattern, unsure, context.substituting(left.possible().minus(unsure)));
+  }
+
+  private Block cases(Algebra pattern, Slots unsure, Context context) {
+    if (unsure.isEmpty()) {
+      return blocks.apply(pattern, context);
+    }
+    if (numbering.items() > MAX_ITEMS) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "an EXISTS reads too many outer variables that may be unbound; test them in separate filters");
+    }
+    Operand.Variable variable = new Operand.Variable(unsure.toArray()[0]);
+    Slots slot = Slots.of(variable);
+    Expression isBound = new Expression.Call("bound", List.of(variable));
+    List<Block> branches = new ArrayList<>();
+    for (boolean bound : new boolean[] {true, false}) {
+      Draft branch = new Draft(numbering);
+      branch.addTail(
+          new Operation.Test(bound ? isBound : new Expression.Call("!", List.of(isBound))),
+          bound ? Variables.bound(slot) : Variables.reading(slot),
+          Variables.NONE);
+      Block rest = cases(pattern, unsure.minus(slot), bound ? context.substituting(slot) : context);
+      branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
+      branches.add(branch.finish());
+    }
+    Draft either = new Draft(numbering);
+    either.add(new Operation.Union(branches), analysis.of(pattern));
+    return either.finish();
+  }
+
+  /**
+   * Whether it is triples under at most one filter, so that substituting is the same as joining.
+   */
+  private static boolean isPlain(Algebra algebra) {
+    Algebra body =
+        algebra instanceof Algebra.Filter(var input, var conditions)
+                && conditions.stream().noneMatch(Marks::hasExists)
+            ? input
+            : algebra;
+    return body instanceof Algebra.Triple
+        || (body instanceof Algebra.Join(var inputs)
+            && inputs.stream().allMatch(Algebra.Triple.class::isInstance));
+  }
+}

@@ -1,0 +1,43 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Replaces each EXISTS in expressions by a new variable, its mark, and tells of each. */
+record Marks(Numbering numbering, BiConsumer<Integer, Expression.Exists> listener) {
+  static boolean hasExists(Expression expression) {
+    return expression instanceof Expression.Exists
+        || (expression instanceof Expression.Call call
+            && call.arguments().stream().anyMatch(Marks::hasExists));
+  }
+
+  Expression lower(Expression expression) {
+    return switch (expression) {
+      case Operand operand -> operand;
+      case Expression.Call(var function, var arguments) ->
+          new Expression.Call(function, lower(arguments));
+      case Expression.Exists exists -> {
+        Operand.Variable mark = numbering.variable();
+        listener.accept(mark.slot(), exists);
+        yield mark;
+      }
+    };
+  }
+
+  Algebra.SortKey lower(Algebra.SortKey key) {
+    return new Algebra.SortKey(lower(key.value()), key.descending());
+  }
+
+  Aggregate lower(Aggregate it) {
+    return new Aggregate(
+        it.slot(), it.kind(), it.distinct(), it.star(), lower(it.arguments()), it.separator());
+  }
+
+  private List<Expression> lower(List<Expression> expressions) {
+    return expressions.stream().map(this::lower).toList();
+  }
+}
