@@ -49,6 +49,7 @@ public final class Node {
   private final NodeConfig self;
   private final Secrets secrets;
   private final @Nullable String listenHost;
+  private final long bornNanos = System.nanoTime();
   private final long life = ThreadLocalRandom.current().nextLong();
 
   /** What has been started, the latest first. */
@@ -222,7 +223,8 @@ public final class Node {
         life,
         shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
-        reads.get());
+        reads.get(),
+        System.nanoTime() - bornNanos);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

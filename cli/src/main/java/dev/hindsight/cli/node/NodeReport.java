@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  * @param life random, and new at each start
  * @param readyShards the shards of which its copy has caught up
  * @param reads how often queries have opened each shard in this life
+ * @param ageNanos how long this life has been; 0 from a node of the first release
  */
 public record NodeReport(
     NodeState state,
@@ -20,9 +21,10 @@ public record NodeReport(
     long life,
     List<Integer> readyShards,
     long cpuNanos,
-    Map<Integer, Long> reads) {
+    Map<Integer, Long> reads,
+    long ageNanos) {
   public static final NodeReport UNREACHABLE =
-      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of());
+      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0);
 
   byte[] encode() {
     return new Encoder()
@@ -32,6 +34,7 @@ public record NodeReport(
         .list(readyShards, (out, shard) -> out.number(shard))
         .number(cpuNanos)
         .list(reads.entrySet(), (out, entry) -> out.number(entry.getKey()).number(entry.getValue()))
+        .number(ageNanos)
         .toBytes();
   }
 
@@ -44,6 +47,7 @@ public record NodeReport(
         in.list(Decoder::natural),
         in.number(),
         in.list(_ -> Map.entry(in.natural(), in.number())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        in.hasMore() ? in.number() : 0);
   }
 }

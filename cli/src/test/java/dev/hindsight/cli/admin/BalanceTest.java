@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.cli.node.NodeState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,25 @@ class BalanceTest {
     assertEquals(
         List.of(new Balance.Addition(0, "b1"), new Balance.Addition(0, "b2")), balance.plan(10));
     assertEquals(1.1, Collections.max(balance.loads().values()), 1e-9);
+  }
+
+  private static NodeReport report(long cpuNanos, int shard, long reads) {
+    return new NodeReport(NodeState.READY, "", 1, List.of(), cpuNanos, Map.of(shard, reads), 1000);
+  }
+
+  @Test
+  void historyFindsAShardThatWasBusyBeforeTheWatch() {
+    Traffic quietNow =
+        new Traffic(
+            Map.of("a1", report(0, 0, 900), "b1", report(0, 1, 10)),
+            Map.of("a1", report(5, 0, 901), "b1", report(5, 1, 11)),
+            100);
+    List<String> cell = List.of("a1", "b1");
+
+    assertEquals(List.of(), quietNow.balance(LAYOUT, cell, List.of(), false).plan(10));
+    assertEquals(
+        List.of(new Balance.Addition(0, "b1")),
+        quietNow.balance(LAYOUT, cell, List.of(), true).plan(10));
   }
 
   @Test
