@@ -18,18 +18,22 @@ import picocli.CommandLine.Option;
     description =
         "Search for the highest rate with right answers, 99.9%% answered and p99 within 40 ms.")
 final class GoodputCommand extends DrivingCommand {
+  private static final int WARMUP_CLIENTS = 256;
+  private static final int PEAK_SECONDS = 10;
+  private static final double FIRST_SHARE_OF_PEAK = 0.65;
+
   @Option(
       names = "--from",
       paramLabel = "RATE",
-      description = "The first rate to try. Default: 1000.")
-  double from = 1000;
+      description = "The first rate to try. Default: 65%% of the peak at the end of the warm-up.")
+  double from;
 
   @Option(
       names = "--warmup",
       paramLabel = "TIME",
       converter = Seconds.class,
-      description = "Spent at the first rate before the search. Default: 30s.")
-  int warmupSeconds = 30;
+      description = "Spent in a closed loop first, so that the server is compiled. Default: 90s.")
+  int warmupSeconds = 90;
 
   @Option(
       names = "--step",
@@ -50,14 +54,21 @@ final class GoodputCommand extends DrivingCommand {
 
   @Override
   List<Report> drive(Driver driver) throws IOException {
-    Load step = load(from, 0, 3, stepSeconds).withBaseline(baseline ? 1 : 0);
+    double baselineShare = baseline ? 1 : 0;
     List<Report> reports = new ArrayList<>();
-    if (warmupSeconds > 0) {
-      reports.add(driver.run(step.lasting(0, warmupSeconds), progress()));
+    double first = from;
+    if (warmupSeconds > 0 || from <= 0) {
+      int measured = Math.clamp(warmupSeconds, 1, PEAK_SECONDS);
+      Load closed = load(0, WARMUP_CLIENTS, Math.max(0, warmupSeconds - measured), measured);
+      Report peak = driver.run(closed.withBaseline(baselineShare), progress());
+      reports.add(peak);
+      out().printf("%,9.0f/s peak %s%n", peak.throughput(), Summary.line(peak.queries())).flush();
+      first = from > 0 ? from : FIRST_SHARE_OF_PEAK * peak.throughput();
     }
+    Load step = load(first, 0, 3, stepSeconds).withBaseline(baselineShare);
     double rate =
         Goodput.search(
-            from,
+            first,
             offered -> {
               Report report = driver.run(step.at(offered), (_, _) -> {});
               reports.add(report);
@@ -76,7 +87,7 @@ final class GoodputCommand extends DrivingCommand {
     publish(shown, new Chart("Goodput", shown));
     out()
         .println(
-            shown.sustained()
+            rate > 0 && shown.sustained()
                 ? "Goodput: %,.0f queries/s, held for %.0f s".formatted(rate, shown.seconds)
                 : "That rate was not sustained.");
     return reports;

@@ -4,7 +4,8 @@ import java.util.function.DoublePredicate;
 
 /** The search for the highest rate that is sustained. */
 public final class Goodput {
-  private static final double GROWTH = 1.6;
+  private static final double GROWTH = 1.2;
+  private static final double DECLINE = 1.4;
   private static final double PRECISION = 1.05;
   private static final double LEAST_RATE = 5;
 
@@ -21,7 +22,7 @@ public final class Goodput {
       } else {
         bad = rate;
       }
-      rate = good == 0 ? bad / 2 : Math.min(good * GROWTH, Math.sqrt(good * bad));
+      rate = good == 0 ? bad / DECLINE : Math.min(good * GROWTH, Math.sqrt(good * bad));
     }
     return good;
   }
