@@ -45,6 +45,7 @@ import picocli.CommandLine.Spec;
       GoodputCommand.class,
       LadderCommand.class,
       GainCommand.class,
+      SurveyCommand.class,
       LearningCommand.class,
       ThrashCommand.class,
       StalenessCommand.class,

@@ -88,13 +88,14 @@ public final class Endpoint {
     HttpURLConnection connection = open(address);
     connection.setReadTimeout(QUERY_MILLIS);
     byte[] body =
-        send(
-            connection,
-            FORM,
-            out -> {
-              out.write(query.form());
-              out.write(moreFields.getBytes(UTF_8));
-            });
+        whole(
+            send(
+                connection,
+                FORM,
+                out -> {
+                  out.write(query.form());
+                  out.write(moreFields.getBytes(UTF_8));
+                }));
     return JsonResults.read(body, body.length);
   }
 
@@ -103,7 +104,17 @@ public final class Endpoint {
     HttpURLConnection connection = open(address.resolve(relative));
     connection.setChunkedStreamingMode(1 << 16);
     connection.setRequestProperty("Accept", "application/json");
-    send(connection, contentType, body);
+    whole(send(connection, contentType, body));
+  }
+
+  /** Posts a body to a path beside the query path, and copies the response as it arrives. */
+  public void post(String relative, String contentType, byte[] body, OutputStream answer)
+      throws IOException {
+    HttpURLConnection connection = open(address.resolve(relative));
+    connection.setRequestProperty("Accept", "*/*");
+    try (InputStream in = send(connection, contentType, out -> out.write(body))) {
+      in.transferTo(answer);
+    }
   }
 
   /** The text at a path beside the query path. */
@@ -117,7 +128,7 @@ public final class Endpoint {
     connection.setRequestMethod(method);
     connection.setReadTimeout(QUERY_MILLIS);
     connection.setRequestProperty("Accept", "*/*");
-    return new String(response(connection), UTF_8);
+    return new String(whole(response(connection)), UTF_8);
   }
 
   @Override
@@ -139,7 +150,7 @@ public final class Endpoint {
     return connection;
   }
 
-  private static byte[] send(HttpURLConnection connection, String contentType, Body body)
+  private static InputStream send(HttpURLConnection connection, String contentType, Body body)
       throws IOException {
     connection.setDoOutput(true);
     connection.setRequestProperty("Content-Type", contentType);
@@ -152,16 +163,20 @@ public final class Endpoint {
     return response(connection);
   }
 
-  private static byte[] response(HttpURLConnection connection) throws IOException {
+  private static InputStream response(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
-    try (InputStream in =
-        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-      byte[] body = in == null ? new byte[0] : in.readAllBytes();
-      if (status / 100 != 2) {
-        throw new IOException(
-            connection.getURL() + " answered " + excerpt(status, body, body.length));
-      }
-      return body;
+    InputStream in = status < 400 ? connection.getInputStream() : connection.getErrorStream();
+    if (status / 100 != 2) {
+      byte[] body = in == null ? new byte[0] : whole(in);
+      throw new IOException(
+          connection.getURL() + " answered " + excerpt(status, body, body.length));
+    }
+    return in;
+  }
+
+  private static byte[] whole(InputStream response) throws IOException {
+    try (response) {
+      return response.readAllBytes();
     }
   }
 

@@ -1,0 +1,172 @@
+package dev.hindsight.bench.survey;
+
+import dev.hindsight.bench.survey.Task.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The requests of a survey, with their expected answers. */
+final class Tasks {
+  private final Items items;
+  private final List<Task> all = new ArrayList<>();
+
+  private Tasks(Items items) {
+    this.items = items;
+  }
+
+  /** The same names in the same order, whatever the number of items. */
+  static List<Task> of(Items items) {
+    Tasks tasks = new Tasks(items);
+    tasks.lookUps();
+    tasks.exports();
+    tasks.aggregates();
+    tasks.paths();
+    tasks.textFilters();
+    tasks.updates();
+    tasks.loads();
+    return tasks.all;
+  }
+
+  private void lookUps() {
+    String join =
+        "SELECT ?n { i:%d :parent ?P; :value ?v . ?P :name ?n; :group ?g; :value ?w } LIMIT %d";
+    add(
+        "Join of 5 patterns, recurring",
+        run -> new Request.Rows(join.formatted(item(run), 1), "json", 1));
+    add(
+        "Join of 5 patterns, one-off",
+        run ->
+            new Request.Rows(
+                join.replace("?P", "?p" + run).formatted(item(run), run + 1), "json", 1));
+    String listed =
+        items
+            .all()
+            .filter(item -> item % 10 == 1)
+            .mapToObj(item -> "i:" + item)
+            .collect(Collectors.joining(" "));
+    long count = count(item -> item % 10 == 1);
+    rows(
+        "VALUES of N/10 items",
+        "SELECT * { VALUES ?s { " + listed + " } ?s :name ?n }",
+        "json",
+        count);
+    rows(
+        "IN list of N/10 items",
+        "SELECT * { ?s :name ?n FILTER(?s IN (" + listed.replace(' ', ',') + ")) }",
+        "json",
+        count);
+  }
+
+  private void exports() {
+    for (String format : List.of("json", "xml", "csv", "tsv")) {
+      rows("Export N rows, " + format, "SELECT * { ?s :name ?n }", format, items.count());
+    }
+    for (String format : List.of("nt", "ttl", "rdf", "jsonld")) {
+      rows("Export N triples, " + format, "CONSTRUCT WHERE { ?s :name ?n }", format, items.count());
+    }
+  }
+
+  private void aggregates() {
+    table("COUNT of a predicate", "SELECT (COUNT(*) AS ?c) { ?s :value ?v }", items.count());
+    table(
+        "SUM of a predicate",
+        "SELECT (SUM(?v) AS ?c) { ?s :value ?v }",
+        items.all().mapToLong(item -> item % Items.VALUES).sum());
+    table(
+        "MAX of a predicate",
+        "SELECT (MAX(?v) AS ?c) { ?s :value ?v }",
+        Math.min(items.count(), Items.VALUES) - 1);
+    table(
+        "COUNT DISTINCT of a predicate",
+        "SELECT (COUNT(DISTINCT ?v) AS ?c) { ?s :value ?v }",
+        Math.min(items.count(), Items.VALUES));
+    table(
+        "GROUP BY with COUNT, largest group",
+        "SELECT (COUNT(*) AS ?c) { ?s :group ?g } GROUP BY ?g ORDER BY DESC(?c) LIMIT 1",
+        count(item -> item % Items.GROUPS == 0));
+    List<String> first = items.all().mapToObj(Items::name).sorted().limit(10).toList();
+    add(
+        "ORDER BY with LIMIT 10",
+        _ -> new Request.Table("SELECT ?n { ?s :name ?n } ORDER BY ?n LIMIT 10", first));
+  }
+
+  private void paths() {
+    table("Path of N/100 steps", "SELECT (COUNT(*) AS ?c) { i:0 :next+ ?x }", items.depth());
+    table(
+        "Path over a tree of N items",
+        "SELECT (COUNT(*) AS ?c) { ?x :parent* i:0 }",
+        items.count());
+  }
+
+  private void textFilters() {
+    text("CONTAINS over N names", "CONTAINS(?n, 'abc')", "abc");
+    text("CONTAINS of LCASE over N names", "CONTAINS(LCASE(?n), 'name ab')", "Name ab");
+    text("REGEX, a word in any case", "REGEX(?n, 'ABC', 'i')", "abc");
+    text("REGEX, a pattern", "REGEX(?n, 'a[0-9]b.$')", "a[0-9]b.$");
+  }
+
+  private void updates() {
+    update("Conditional update of 1 item", "?s :parent i:0; :value 1", 1);
+    update(
+        "Conditional update of N/100 items",
+        "?s :group :g7",
+        count(item -> item % Items.GROUPS == 7));
+  }
+
+  private void loads() {
+    for (Document document : Document.values()) {
+      Request.Table check =
+          number("SELECT (COUNT(*) AS ?c) { ?s :" + document.format + " ?n }", items.count());
+      add(
+          "Load N triples, " + document.format,
+          _ -> new Request.Load(document.text(items), document.format, check));
+    }
+  }
+
+  private void text(String name, String condition, String sameInJava) {
+    Pattern pattern = Pattern.compile(sameInJava);
+    rows(
+        name,
+        "SELECT * { ?s :name ?n FILTER(" + condition + ") }",
+        "json",
+        count(item -> pattern.matcher(Items.name(item)).find()));
+  }
+
+  private void update(String name, String chosen, long count) {
+    String text =
+        "DELETE { GRAPH ?g { ?s :state ?old } } INSERT { GRAPH ?g { ?s :state %d } } WHERE { %s GRAPH ?g { ?s :state ?old } }";
+    add(
+        name,
+        run ->
+            new Request.Update(
+                text.formatted(run, chosen),
+                number("SELECT (SUM(?new) AS ?c) { " + chosen + "; :state ?new }", run * count)));
+  }
+
+  private int item(int run) {
+    return 1 + run % (items.count() - 1);
+  }
+
+  private long count(IntPredicate test) {
+    return items.all().filter(test).count();
+  }
+
+  private void rows(String name, String query, String format, long names) {
+    add(name, _ -> new Request.Rows(query, format, names));
+  }
+
+  private void table(String name, String query, long expected) {
+    add(name, _ -> number(query, expected));
+  }
+
+  private static Request.Table number(String query, long expected) {
+    return new Request.Table(query, List.of(Long.toString(expected)));
+  }
+
+  private void add(String name, IntFunction<Request> requests) {
+    all.add(new Task(name, requests));
+  }
+}
