@@ -17,8 +17,7 @@ class SurveyTest extends OnSmallCluster {
   @Test
   void everyTaskOfTheSurveyGetsItsExpectedAnswer() throws IOException {
     StringWriter table = new StringWriter();
-    new Survey(
-            new Endpoint(URI.create(client.base()), null, null), List.of("a", "b"), Duration.ZERO)
+    new Survey(new Endpoint(URI.create(client.url()), null, null), List.of("a", "b"), Duration.ZERO)
         .run(List.of(100, 12_000), Pattern.compile(""), new PrintWriter(table));
 
     assertTrue(
