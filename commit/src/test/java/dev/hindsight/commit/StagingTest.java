@@ -1,6 +1,6 @@
 package dev.hindsight.commit;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -40,22 +40,23 @@ class StagingTest {
   }
 
   @Test
-  void aVoterMayTakeAsLongToAnswerAsTheWriteIsPatient() {
+  void aVoterMayTakeAsLongToAnswerAsALoadAllows() {
     Catalog catalog =
         Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter")))));
     Term term = Term.iri("urn:store:a");
     Write write = Write.of(List.of(), List.of(), List.of(new Quad(term, term, term, term)));
     Unanswered network = new Unanswered(new ArrayList<>());
-    long deadlineMillis = Timers.SYSTEM.nowMillis() + TimeUnit.HOURS.toMillis(2);
+    long answerMillis = TimeUnit.HOURS.toMillis(2);
 
     new Staging(
             network,
             Timers.SYSTEM,
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
-            deadlineMillis)
+            0,
+            answerMillis)
         .start();
 
-    assertTrue(network.timeoutsMillis().getFirst() > TimeUnit.HOURS.toMillis(1));
+    assertEquals(List.of(answerMillis), network.timeoutsMillis());
   }
 }
