@@ -68,7 +68,12 @@ public final class Gateway implements AutoCloseable {
     InetSocketAddress address = checkedAddress(settings);
     SslContext tls = tlsOf(settings.tls());
     Fetcher fetcher = new Fetcher(new AllowedAddresses(settings.allowedAddresses()));
-    QueryEngine engine = new QueryEngine(network, new RemoteEndpoints(fetcher, workers));
+    QueryEngine engine =
+        new QueryEngine(
+            network,
+            new RemoteEndpoints(fetcher, workers),
+            QueryEngine.Limits.DEFAULT,
+            settings.scratch());
 
     Admission admission = new Admission(network.loops());
     Readiness readiness = new Readiness(network, ledger);

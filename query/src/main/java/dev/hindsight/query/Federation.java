@@ -1,12 +1,14 @@
 package dev.hindsight.query;
 
 import dev.hindsight.wire.Network;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What all runs of one gateway share.
  *
  * @param heldBytes the memory that large runs hold now
+ * @param scratch a folder for temporary files
  */
 record Federation(
     Network network,
@@ -14,4 +16,5 @@ record Federation(
     QueryEngine.Limits limits,
     Replicas replicas,
     KeyFilters filters,
-    AtomicLong heldBytes) {}
+    AtomicLong heldBytes,
+    Path scratch) {}

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cache whether cached results or data may be used
  * @param transaction the update whose WHERE clause this is, if any
  * @param footprint where to note what the answer depends on, if it is to be cached
+ * @param congestion where it waits before it asks a store that is overloaded
  */
 public record Query(
     Shape shape,
@@ -27,7 +28,8 @@ public record Query(
     boolean baseline,
     boolean cache,
     @Nullable Transaction transaction,
-    @Nullable Footprint footprint) {
+    @Nullable Footprint footprint,
+    Congestion congestion) {
   public static final long ALL_STORES = -1L;
 
   public Query(
@@ -40,12 +42,33 @@ public record Query(
       boolean baseline,
       boolean cache,
       @Nullable Transaction transaction) {
-    this(shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, null);
+    this(
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        null,
+        Congestion.IGNORED);
   }
 
   Query noting(Footprint reads) {
     return new Query(
-        shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, reads);
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        reads,
+        congestion);
   }
 
   /** The same constants on another snapshot, as a trial needs. */

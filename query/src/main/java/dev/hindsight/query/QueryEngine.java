@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.wire.Network;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,7 +12,7 @@ import java.util.function.ToDoubleFunction;
 
 /** Runs plans. One engine serves all threads of a gateway. */
 public final class QueryEngine {
-  /** Runs that a replica's loss cuts short start again, this often at most. */
+  /** Runs that no other copy can take up start again, this often at most. */
   private static final int MAX_ATTEMPTS = 3;
 
   /**
@@ -42,6 +43,11 @@ public final class QueryEngine {
   }
 
   public QueryEngine(Network network, Endpoints endpoints, Limits limits) {
+    this(network, endpoints, limits, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** An engine that keeps its notes on long results in the folder {@code scratch}. */
+  public QueryEngine(Network network, Endpoints endpoints, Limits limits, Path scratch) {
     federation =
         new Federation(
             network,
@@ -49,7 +55,8 @@ public final class QueryEngine {
             limits,
             new Replicas(network),
             new KeyFilters(network),
-            new AtomicLong());
+            new AtomicLong(),
+            scratch);
   }
 
   /** The key filters that history has called for. They stay unused until they hear of commits. */

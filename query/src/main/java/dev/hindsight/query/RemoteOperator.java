@@ -114,7 +114,7 @@ final class RemoteOperator implements Operator {
       forget(run, memory);
       if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
         // Page by page, a row is left to the first store that holds it, so all must be asked.
-        pending.forEach(sent -> sent.call.close());
+        pending.forEach(sent -> sent.call.stop());
         return join(run, input, stores, false, sink);
       }
       return stream(run, memory, pages, keyed, unkeyed);
@@ -213,7 +213,10 @@ final class RemoteOperator implements Operator {
           run);
       byte[] request = head.number(part.count).followedBy(keys);
       memory.pending.add(
-          new Sent(new ShardCall(run, shard, request, (long) width * part.count), part, overlaps));
+          new Sent(
+              new ShardCall(run, shard, fragment, request, (long) width * part.count),
+              part,
+              overlaps));
     }
   }
 

@@ -50,6 +50,18 @@ final class Replicas {
 
   private static final double HEDGE_BURST = 200;
 
+  /** A reply is late once it has waited this long, plus eight times what the quicker ones wait. */
+  private static final long LATE_NANOS = 10_000_000;
+
+  /** A shard is congested once it has had requests, and no reply but late ones, for this long. */
+  private static final long STANDING_NANOS = 100_000_000;
+
+  /** It stays so for this long after a late reply. */
+  private static final long CONGESTED_NANOS = 500_000_000;
+
+  /** Or for this long, if queries still have to wait for their turn at it. */
+  private static final long MOST_CONGESTED_NANOS = 10_000_000_000L;
+
   /** One loop's view of one node. */
   static final class Node {
     final String name;
@@ -57,6 +69,7 @@ final class Replicas {
     private long heardNanos;
     private long failedNanos = System.nanoTime() - FAILED_NANOS;
     private long sampledNanos;
+    private long quickestNanos = Long.MAX_VALUE;
 
     /**
      * Creeps toward the median time of a request, too slowly for a pause to move it. 0 if unknown.
@@ -80,6 +93,7 @@ final class Replicas {
         failedNanos = heardNanos;
         return;
       }
+      quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
       double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
       sampledNanos = heardNanos;
       typicalNanos =
@@ -90,10 +104,14 @@ final class Replicas {
                   : typicalNanos / step;
     }
 
+    /** For how long it has owed a reply and sent none. */
+    long silenceNanos(long now) {
+      return inFlight.get() == 0 ? 0 : now - heardNanos;
+    }
+
     long penalty(long now) {
-      int waiting = inFlight.get();
-      long silence = waiting == 0 ? 0 : now - heardNanos;
-      return waiting
+      long silence = silenceNanos(now);
+      return inFlight.get()
           + (silence > SILENT_NANOS ? SILENT_PENALTY + silence : 0)
           + (now - failedNanos < FAILED_NANOS ? FAILED_PENALTY : 0);
     }
@@ -108,6 +126,11 @@ final class Replicas {
     /** The mask of copies that have long been much slower than another. */
     private long slow;
 
+    private final AtomicInteger unanswered = new AtomicInteger();
+    private long promptNanos;
+    private long lateNanos = System.nanoTime() - MOST_CONGESTED_NANOS;
+    private long congestedUntilNanos = lateNanos;
+
     Copies(Node[] nodes, int home) {
       this.nodes = nodes;
       this.home = home;
@@ -115,6 +138,38 @@ final class Replicas {
 
     Node[] nodes() {
       return nodes;
+    }
+
+    /** Whether its queue stands, while those of other shards do not. */
+    boolean isCongested(long now) {
+      if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS) {
+        lateNanos = now;
+        prolongCongestion(now);
+      }
+      return now - congestedUntilNanos < 0;
+    }
+
+    /** Notes a sign that it is still in more demand than it can meet. */
+    void prolongCongestion(long now) {
+      if (now - lateNanos < MOST_CONGESTED_NANOS) {
+        congestedUntilNanos = now + CONGESTED_NANOS;
+      }
+    }
+
+    void asked(long now) {
+      if (unanswered.getAndIncrement() == 0) {
+        promptNanos = now;
+      }
+    }
+
+    private void answered(boolean late, long now) {
+      unanswered.decrementAndGet();
+      if (!late) {
+        promptNanos = now;
+      } else if (now - congestedUntilNanos < 0) {
+        lateNanos = now;
+        prolongCongestion(now);
+      }
     }
 
     /** The index of the best copy that is not in a mask, or -1. */
@@ -168,6 +223,9 @@ final class Replicas {
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
+    /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
+    private double usualWaitNanos = SLOW_FLOOR_NANOS;
+
     View(Network network, int preference) {
       this.network = network;
       this.preference = preference;
@@ -185,6 +243,19 @@ final class Replicas {
         byShard[shard.id()] = copies;
       }
       return copies;
+    }
+
+    /** Notes the first outcome of a request that a shard was {@link Copies#asked}. */
+    void answered(Copies copies, Node node, long askedNanos) {
+      long waitNanos = node.heardNanos - askedNanos - node.quickestNanos;
+      usualWaitNanos =
+          Math.max(1000, usualWaitNanos * (waitNanos > usualWaitNanos ? 1.003 : 0.991));
+      copies.answered(waitNanos > LATE_NANOS + 8 * usualWaitNanos, node.heardNanos);
+    }
+
+    /** A hedge that won was no waste, and costs nothing. */
+    void returnHedge() {
+      hedges++;
     }
 
     boolean takeHedge() {

@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.fragment.Delivered;
+import dev.hindsight.engine.fragment.Fragment;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.engine.fragment.Requests;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -18,8 +19,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fragment on one shard. It asks another copy when the first fails or is slow, and takes all
- * its rows from the one that answers first.
+ * One fragment on one shard. It asks another copy when the first fails or is slow, and reads on
+ * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
+ * and the rows that have been {@link Delivered} are left out.
  */
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;
@@ -29,6 +31,12 @@ final class ShardCall {
 
   private static final long TIMEOUT_MILLIS = 4000;
 
+  /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
+  private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
+
+  /** A fault in the fragment itself would stop every copy at the same row. */
+  private static final int MOST_RESTARTS = 8;
+
   /**
    * Copies that cannot be reached are tried this often; one that is getting ready, until the
    * timeout.
@@ -37,42 +45,71 @@ final class ShardCall {
 
   private static final long PAUSE_BETWEEN_PASSES_NANOS = 10_000_000;
 
-  /** The copy that was answering has failed. The query may start again. */
+  /** The rows so far cannot be completed. The query may start again. */
   static final class CutShort extends HindsightException {
     CutShort(ErrorCode code, String message) {
       super(code, message);
     }
   }
 
-  private record Attempt(Replicas.Node node, CompletableFuture<byte[]> reply) {}
+  /** A request to the copy of that index, for its first page or for its next. */
+  private record Attempt(int copy, boolean opens, CompletableFuture<byte[]> reply) {}
 
   private final QueryRun run;
   private final Shard shard;
+  private final Fragment fragment;
   private final byte[] request;
   private final Replicas.View view;
   private final Replicas.Copies copies;
   private final List<Attempt> attempts = new ArrayList<>(1);
-  private final long startNanos = System.nanoTime();
-  private long sentNanos = startNanos;
+  private final long startNanos;
+  private long wantedNanos;
+  private long sentNanos;
   private long tried;
   private int passes = 1;
+  private int restarts;
   private boolean gettingReady;
+  private boolean finished;
+
+  /** Whether the first reply, which shows how congested the shard is, is still to come. */
+  private boolean timing;
 
   /** The copy whose rows are being read, once one has answered. */
-  private Replicas.@Nullable Node chosen;
+  private int chosen = -1;
 
+  /** Where that copy waits, or 0 if it does not. */
   private long cursor;
+
+  /** Null while no page has left rows to come. */
+  private @Nullable Delivered delivered;
+
   private @Nullable HindsightException lastFailure;
 
-  ShardCall(QueryRun run, Shard shard, byte[] request, long keyTerms) {
+  ShardCall(QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
     this.run = run;
     this.shard = shard;
+    this.fragment = fragment;
     this.request = request;
     view = run.federation().replicas().view();
     copies = view.copies(run.query().catalog().layout(), shard);
+    long now = System.nanoTime();
+    // A long query's requests wait their turn at a replica, however idle it is.
+    timing = !Fiber.isLong();
+    if (timing && copies.isCongested(now)) {
+      run.disturbed();
+      if (run.query().congestion().awaitTurn(storeName())) {
+        now = System.nanoTime();
+        copies.prolongCongestion(now);
+      }
+    }
+    if (timing) {
+      copies.asked(now);
+    }
+    startNanos = now;
+    wantedNanos = now;
     run.opened(this, shard, keyTerms);
     run.requested();
-    askAnother(startNanos);
+    askAnother(now);
   }
 
   Shard shard() {
@@ -80,14 +117,16 @@ final class ShardCall {
   }
 
   boolean isFinished() {
-    return chosen != null && cursor == 0 && attempts.isEmpty();
+    return finished;
   }
 
   /** Asks for the next page ahead of need. */
   void readAhead(int rows) {
-    if (chosen != null && cursor != 0 && attempts.isEmpty()) {
+    if (cursor != 0) {
       run.requested();
-      send(chosen, Requests.next(cursor, rows), System.nanoTime());
+      byte[] next = Requests.next(cursor, rows);
+      cursor = 0;
+      send(chosen, false, next, System.nanoTime());
     }
   }
 
@@ -95,12 +134,18 @@ final class ShardCall {
   Page page(int rows) {
     readAhead(rows);
     run.needsReply();
+    if (chosen >= 0) {
+      wantedNanos = System.nanoTime();
+    }
     while (true) {
       for (int i = 0; i < attempts.size(); i++) {
         Attempt attempt = attempts.get(i);
         if (attempt.reply.isDone()) {
           attempts.remove(i--);
           if (!attempt.reply.isCompletedExceptionally()) {
+            if (i >= 0) {
+              view.returnHedge();
+            }
             return accept(attempt);
           }
           failed(HindsightException.of(attempt.reply.exceptionNow()));
@@ -111,44 +156,103 @@ final class ShardCall {
         failOver(now);
         continue;
       }
-      if (chosen == null && now - sentNanos >= HEDGE_NANOS) {
-        run.disturbed();
+      long patience = patienceNanos(now);
+      if (now - sentNanos >= patience) {
         sentNanos = now;
-        if (Long.bitCount(tried) < copies.nodes().length
-            && (view.takeHedge() || now - startNanos > OVERDUE_NANOS)) {
-          askAnother(now);
-          continue;
-        }
+        hedge(now, patience);
+        continue;
       }
-      waitForAny(chosen == null ? HEDGE_NANOS - (now - sentNanos) : OVERDUE_NANOS);
+      waitForAny(patience - (now - sentNanos));
       run.query().deadline().check();
     }
   }
 
+  /** Ends a call whose other rows are not wanted, once those taken are known to fit together. */
+  void stop() {
+    while (!finished && delivered != null && !delivered.isBorneOut()) {
+      page(run.federation().limits().pageRows());
+    }
+    close();
+  }
+
   /** Stops whatever replicas still do or hold for this call. */
   void close() {
-    if (chosen != null && cursor != 0 && attempts.isEmpty()) {
-      run.federation().network().tell(chosen.name, Service.FRAGMENT, Requests.close(cursor));
+    finished = true;
+    if (cursor != 0) {
+      release(chosen, cursor);
+      cursor = 0;
     }
-    cursor = 0;
-    Network network = run.federation().network();
+    abandonAttempts();
+    if (delivered != null) {
+      delivered.close();
+      delivered = null;
+    }
+  }
+
+  private void abandonAttempts() {
     for (Attempt attempt : attempts) {
       attempt.reply.thenAccept(
           reply -> {
             Page page = new Page(reply);
             if (!page.isLast()) {
-              network.tell(attempt.node.name, Service.FRAGMENT, Requests.close(page.cursor()));
+              release(attempt.copy, page.cursor());
             }
           });
     }
     attempts.clear();
   }
 
+  private void release(int copy, long waiting) {
+    run.federation()
+        .network()
+        .tell(copies.nodes()[copy].name, Service.FRAGMENT, Requests.close(waiting));
+  }
+
+  private long patienceNanos(long now) {
+    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : HEDGE_NANOS;
+    return chosen < 0 ? least : Math.min(least + (now - startNanos) / 4, MOST_PATIENCE_NANOS);
+  }
+
+  private void hedge(long now, long patience) {
+    run.disturbed();
+    boolean worthIt =
+        chosen < 0
+            || (restarts < MOST_RESTARTS / 2
+                && requireNonNull(delivered).isComplete()
+                && copies.nodes()[chosen].silenceNanos(now) > patience / 2);
+    if (worthIt
+        && Long.bitCount(tried) < copies.nodes().length
+        && (view.takeHedge() || now - wantedNanos > OVERDUE_NANOS)) {
+      askAnother(now);
+    }
+  }
+
   private Page accept(Attempt winner) {
-    close();
+    abandonAttempts();
     Page page = new Page(winner.reply.resultNow());
-    chosen = winner.node;
+    chosen = winner.copy;
     cursor = page.cursor();
+    if (delivered == null && page.isLast()) {
+      finished = true;
+      return page;
+    }
+    tried = 1L << chosen;
+    passes = 1;
+    if (delivered == null) {
+      delivered = new Delivered(fragment, run.federation().scratch());
+    } else if (winner.opens) {
+      restarts++;
+      if (!delivered.startAfresh()) {
+        throw cutShort("a copy was lost midway, and the gateway had no room to note its rows");
+      }
+    }
+    delivered.admit(page);
+    if (page.isLast()) {
+      if (!delivered.isBorneOut()) {
+        throw cutShort("a copy was lost midway, and the next chose other rows");
+      }
+      close();
+    }
     return page;
   }
 
@@ -163,9 +267,8 @@ final class ShardCall {
     if (!isAboutTheCopy(failure)) {
       throw failure;
     }
-    if (chosen != null) {
-      cursor = 0;
-      throw new CutShort(ErrorCode.STORE_UNREACHABLE, unreachable(failure));
+    if (restarts >= MOST_RESTARTS) {
+      throw cutShort(failure.getMessage());
     }
   }
 
@@ -178,35 +281,43 @@ final class ShardCall {
       throw failure;
     }
     if ((passes++ >= PASSES && !gettingReady)
-        || now - startNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
-      throw new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure));
+        || now - wantedNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+      throw chosen >= 0
+          ? cutShort(failure.getMessage())
+          : new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure.getMessage()));
     }
     tried = 0;
     gettingReady = false;
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
   }
 
-  private String unreachable(HindsightException failure) {
-    return "store "
-        + run.query().catalog().layout().store(shard.store()).name()
-        + " is unreachable: "
-        + failure.getMessage();
+  private CutShort cutShort(String cause) {
+    return new CutShort(ErrorCode.STORE_UNREACHABLE, unreachable(cause));
+  }
+
+  private String unreachable(String cause) {
+    return "store " + storeName() + " is unreachable: " + cause;
+  }
+
+  private String storeName() {
+    return run.query().catalog().layout().store(shard.store()).name();
   }
 
   private boolean askAnother(long now) {
     int best = copies.best(tried, now);
     if (best >= 0) {
       tried |= 1L << best;
-      send(copies.nodes()[best], request, now);
+      send(best, true, request, now);
     }
     return best >= 0;
   }
 
-  private void send(Replicas.Node node, byte[] message, long now) {
+  private void send(int copy, boolean opens, byte[] message, long now) {
+    Replicas.Node node = copies.nodes()[copy];
     sentNanos = now;
     node.sent(now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    attempts.add(new Attempt(node, reply));
+    attempts.add(new Attempt(copy, opens, reply));
     run.federation()
         .network()
         .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
@@ -214,6 +325,10 @@ final class ShardCall {
             (bytes, failure) -> {
               node.answered(
                   now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
+              if (timing) {
+                timing = false;
+                view.answered(copies, node, startNanos);
+              }
               if (failure == null) {
                 reply.complete(bytes);
               } else {

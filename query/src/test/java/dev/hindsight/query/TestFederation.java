@@ -210,6 +210,12 @@ public final class TestFederation implements Network, AutoCloseable {
     down.add(node);
   }
 
+  /** Undoes {@link #kill} and {@link #pause}. */
+  public void revive(String node) {
+    down.remove(node);
+    silent.remove(node);
+  }
+
   /** From now on the node never answers. */
   public void pause(String node) {
     silent.add(node);

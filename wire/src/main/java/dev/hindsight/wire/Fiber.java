@@ -59,6 +59,14 @@ public final class Fiber extends Continuation {
     return result;
   }
 
+  /** Waits behind the loop's other ready fibers, if they are more than one turn's work. */
+  public static void queueUp() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber && Turns.of(fiber.loop).isSpent()) {
+      Turns.of(fiber.loop).addReady(fiber::step);
+      Continuation.yield(SCOPE);
+    }
+  }
+
   /** Says that a client waits for the calling fiber, so long fibers should make way for it. */
   public static void hurry() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
@@ -153,8 +161,11 @@ public final class Fiber extends Continuation {
   }
 
   private void wake() {
+    Turns turns = Turns.of(loop);
     if (isLong) {
-      Turns.of(loop).add(this::step);
+      turns.add(this::step);
+    } else if (usedNanos > 0 && turns.isSpent()) {
+      turns.addReady(this::step);
     } else {
       step();
     }
@@ -163,14 +174,14 @@ public final class Fiber extends Continuation {
   private void step() {
     wokenNanos = System.nanoTime();
     run();
-    if (isDone()) {
-      setShortRequest(false);
-      return;
-    }
     long now = System.nanoTime();
     usedNanos += now - wokenNanos;
-    if (shortRequest) {
-      Turns.of(loop).shortRequestRuns(now);
+    Turns turns = Turns.of(loop);
+    turns.ran(wokenNanos, now);
+    if (isDone()) {
+      setShortRequest(false);
+    } else if (shortRequest) {
+      turns.shortRequestRuns(now);
     }
   }
 

@@ -11,12 +11,20 @@ import java.util.concurrent.TimeUnit;
  * Shares one loop between its long fibers and everything else. The long fibers get one slice in
  * each turn of the loop, however many they are. While clients wait for short requests, the long
  * fibers get a fifth of the time between them. Fibers that have used up a slice but are not yet
- * long go one at a time too, the youngest first, and never rest. Only the loop's thread may call.
+ * long go one at a time too, the youngest first, and never rest.
+ *
+ * <p>Once fibers have had a few milliseconds of a turn, those that wake queue for the next. So a
+ * loop that is behind still reads its sockets, and its delay is here, where a timer can see it.
+ * Only the loop's thread may call.
  */
 final class Turns {
   private static final long LEAST_SLICE_NANOS = 100_000;
   private static final long MOST_SLICE_NANOS = 2_000_000;
   private static final int REST_PER_WORK = 4;
+  private static final long TURN_NANOS = 4_000_000;
+
+  /** After this long between two fibers, the loop has most likely looked at its sockets. */
+  private static final long GAP_NANOS = 200_000;
 
   /** Short requests that have all been still for this long are stuck, and no reason to rest. */
   private static final long STILL_NANOS = 20_000_000;
@@ -30,6 +38,10 @@ final class Turns {
   private final PriorityQueue<Young> young =
       new PriorityQueue<>(Comparator.comparingLong(Young::usedNanos));
   private boolean youngDue;
+  private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+  private boolean readyDue;
+  private long spentNanos;
+  private long ranUntilNanos;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private int shortRequests;
   private long requestRanNanos;
@@ -49,6 +61,39 @@ final class Turns {
       OWN.set(turns);
     }
     return turns;
+  }
+
+  void ran(long fromNanos, long untilNanos) {
+    spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + untilNanos - fromNanos;
+    ranUntilNanos = untilNanos;
+  }
+
+  boolean isSpent() {
+    return readyDue || spentNanos > TURN_NANOS;
+  }
+
+  /** Runs a step after those that were ready before it. */
+  void addReady(Runnable step) {
+    ready.add(step);
+    if (!readyDue) {
+      readyDue = true;
+      loop.schedule(this::runReady, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void runReady() {
+    long start = System.nanoTime();
+    try {
+      do {
+        ready.remove().run();
+      } while (!ready.isEmpty() && ranUntilNanos - start < TURN_NANOS);
+    } finally {
+      spentNanos = 0;
+      readyDue = !ready.isEmpty();
+      if (readyDue) {
+        loop.schedule(this::runReady, 0, TimeUnit.NANOSECONDS);
+      }
+    }
   }
 
   void countShortRequests(int change) {

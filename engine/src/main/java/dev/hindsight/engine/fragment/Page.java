@@ -1,11 +1,17 @@
 package dev.hindsight.engine.fragment;
 
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Run;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,7 @@ public final class Page {
   private final long probes;
   private final long entries;
   private final long passed;
+  private @Nullable BitSet dropped;
 
   public Page(byte[] reply) {
     in = new Decoder(reply);
@@ -48,7 +55,7 @@ public final class Page {
   }
 
   public int rows() {
-    return rows;
+    return dropped == null ? rows : rows - dropped.cardinality();
   }
 
   public long probes() {
@@ -77,7 +84,63 @@ public final class Page {
     if (in.bool()) {
       (footprint == null ? new Footprint() : footprint).read(in);
     }
-    Terms terms = run.terms();
+    if (dropped == null) {
+      readRows(run.terms(), keys, keyCount, columns, from);
+      return;
+    }
+    int[][] all = new int[columns.length][rows];
+    readRows(run.terms(), keys, keyCount, all, 0);
+    int to = from;
+    for (int row = dropped.nextClearBit(0); row < rows; row = dropped.nextClearBit(row + 1), to++) {
+      for (int i = 0; i < columns.length; i++) {
+        columns[i][to] = all[i][row];
+      }
+    }
+  }
+
+  /** Has {@link #rows} and {@link #read} leave some rows out. */
+  void drop(BitSet unwanted) {
+    dropped = unwanted;
+  }
+
+  /** Two longs for each row of an unread page. They depend on nothing but its key and its terms. */
+  long[] fingerprints(Hasher128 hasher, int outputs) {
+    Decoder ahead = in.copy();
+    while (ahead.number() != 0) {
+      ahead.number();
+      ahead.number();
+    }
+    if (ahead.bool()) {
+      new Footprint().read(ahead);
+    }
+    long[] prints = new long[2 * rows];
+    List<HashValue128> seen = new ArrayList<>();
+    HashStream128 stream = hasher.hashStream();
+    Slice slice = new Slice();
+    for (int row = 0; row < rows; row++) {
+      stream.reset().putLong(ahead.number());
+      for (int i = 0; i < outputs; i++) {
+        int cell = ahead.below(FIRST_REFERENCE + seen.size());
+        if (cell == NEW_TERM) {
+          ahead.termSlice(slice);
+          seen.add(hasher.hashBytesTo128Bits(slice.array(), slice.offset(), slice.length()));
+        }
+        if (cell != UNBOUND) {
+          HashValue128 term = cell == NEW_TERM ? seen.getLast() : seen.get(cell - FIRST_REFERENCE);
+          stream
+              .putInt(i)
+              .putLong(term.getMostSignificantBits())
+              .putLong(term.getLeastSignificantBits());
+        }
+      }
+      HashValue128 print = stream.get();
+      prints[2 * row] = print.getMostSignificantBits();
+      prints[2 * row + 1] = print.getLeastSignificantBits();
+    }
+    return prints;
+  }
+
+  private void readRows(Terms terms, int[] keys, int keyCount, int[][] columns, int from) {
     Slice slice = new Slice();
     int[] seen = new int[Math.min(64, rows * (columns.length - 1))];
     int seenCount = 0;

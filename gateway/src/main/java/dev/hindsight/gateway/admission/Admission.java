@@ -2,12 +2,14 @@ package dev.hindsight.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A gateway's lanes. */
@@ -16,6 +18,7 @@ public final class Admission {
   public static final double HEAVY_MICROS = 100_000;
 
   private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096);
+  private static final Lane.Size CONGESTED = new Lane.Size(Lane.LEAST_WIDTH, 72, 1024);
   private static final Lane.Size LOADS = new Lane.Size(4, 0, 256);
   private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024);
   private static final int HEAVY_ROOM = 32;
@@ -29,8 +32,11 @@ public final class Admission {
     LOAD
   }
 
+  private record StoreOnLoop(String store, EventExecutor loop) {}
+
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final List<Lane> contended = new ArrayList<>();
+  private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
   public Admission(EventExecutorGroup loops) {
     Lane.Clock shared = clockOf(loops.next());
@@ -59,8 +65,17 @@ public final class Admission {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
   }
 
+  /** Where light queries go that need an overloaded store, so that they hold up no others. */
+  public Lane congested(String store, EventExecutor loop) {
+    return congested.computeIfAbsent(
+        new StoreOnLoop(store, loop),
+        _ -> new Lane("queries for store " + store, CONGESTED, clockOf(loop)));
+  }
+
   public Stream<Lane> lanes(Kind kind) {
-    return lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct();
+    return Stream.concat(
+        lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct(),
+        kind == Kind.LIGHT ? congested.values().stream() : Stream.empty());
   }
 
   private static Lane.Clock clockOf(EventExecutor loop) {
@@ -72,7 +87,14 @@ public final class Admission {
 
       @Override
       public void after(long nanos, Runnable task) {
-        loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
+        // As a fiber, so that it is as late as the requests are.
+        Fiber.start(
+            loop,
+            () -> {
+              Fiber.sleepNanos(nanos);
+              task.run();
+              return task;
+            });
       }
     };
   }

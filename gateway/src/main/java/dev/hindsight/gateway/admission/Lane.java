@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * been finishing in {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
  * already waiting are still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
  *
- * <p>A refusal waits for a turn of the event loop, and a turn lasts as long as the work of the
- * requests that are running. So while the lane sheds, it also narrows until its timer is on time.
+ * <p>Running requests queue too, for their event loop, and so does the lane's timer. While that is
+ * always late, the lane narrows to what it finishes in {@link #WINDOW_NANOS}. So a slow machine's
+ * backlog comes to wait here, and is shed, however few its connections are.
  */
 public final class Lane {
   static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -37,7 +38,9 @@ public final class Lane {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int LEAST_ROOM = 8;
-  private static final int LEAST_WIDTH = 24;
+  private static final int REFUSALS_PER_SERVED = 8;
+  private static final double LEAST_REFUSALS_PER_NANO = 5000 / 1e9;
+  static final int LEAST_WIDTH = 24;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -101,6 +104,8 @@ public final class Lane {
   private double finishedPerNano;
   private double earlierPerNano;
   private boolean watched;
+  private long onTimeNanos;
+  private long refusalsFreeNanos;
 
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
@@ -109,6 +114,7 @@ public final class Lane {
     refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
     windowStartNanos = clock.nanos();
     sheddingUntilNanos = windowStartNanos;
+    refusalsFreeNanos = windowStartNanos;
   }
 
   /**
@@ -122,6 +128,9 @@ public final class Lane {
     if (waiting == 0 && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
+      if (running.size() >= LEAST_WIDTH) {
+        startWatching(now);
+      }
       return ticket;
     }
     if (waiting == 0) {
@@ -139,7 +148,7 @@ public final class Lane {
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
     waiting++;
-    watch();
+    startWatching(now);
     return ticket;
   }
 
@@ -151,10 +160,29 @@ public final class Lane {
     return running.size() + slow;
   }
 
+  /**
+   * How long to hold a refusal back, so that refusals to clients who will only ask again leave most
+   * of the loop to the requests that are served.
+   */
+  public synchronized long spaceRefusal() {
+    long now = clock.nanos();
+    long earliest = now - TARGET_DELAY_NANOS;
+    long due = refusalsFreeNanos - earliest > 0 ? refusalsFreeNanos : earliest;
+    if (due - now < MOST_WAIT_NANOS) {
+      refusalsFreeNanos =
+          due + (long) (1 / Math.max(LEAST_REFUSALS_PER_NANO, REFUSALS_PER_SERVED * bestPerNano()));
+    }
+    return Math.max(0, due - now);
+  }
+
+  /** The better rate of two windows, since a pause spoils one. */
+  private double bestPerNano() {
+    return Math.max(finishedPerNano, earlierPerNano);
+  }
+
   private boolean isShedding(long now) {
     long stoodNanos = waiting == 0 ? 0 : now - queuedSinceNanos;
-    // The better of two windows, since a pause spoils one.
-    double drains = Math.max(finishedPerNano, earlierPerNano) * STANDING_NANOS;
+    double drains = bestPerNano() * STANDING_NANOS;
     return size.slowWidth() > 0
         && (now - sheddingUntilNanos < 0
             || stoodNanos > STANDING_NANOS
@@ -168,7 +196,7 @@ public final class Lane {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
-    return running.size() < (isShedding(now) ? width : size.width());
+    return running.size() < width;
   }
 
   private void start(Ticket ticket, long now) {
@@ -177,34 +205,45 @@ public final class Lane {
     running.add(ticket);
   }
 
-  /** If every running request is stuck, nothing else would notice that they have become slow. */
-  private void watch() {
-    if (!watched && waiting > 0 && size.slowWidth() > 0) {
+  private void startWatching(long now) {
+    if (!watched && size.slowWidth() > 0) {
       watched = true;
-      long dueNanos = clock.nanos() + WATCH_NANOS;
-      clock.after(
-          WATCH_NANOS,
-          () -> {
-            review(dueNanos).forEach(stale -> stale.admitted.completeExceptionally(refusal));
-            admitWaiting();
-          });
+      onTimeNanos = now;
+      watch(now);
     }
+  }
+
+  /** If every running request is stuck, nothing else would notice that they have become slow. */
+  private void watch(long now) {
+    clock.after(
+        WATCH_NANOS,
+        () -> {
+          review(now + WATCH_NANOS).forEach(stale -> stale.admitted.completeExceptionally(refusal));
+          admitWaiting();
+        });
   }
 
   /** Fits the width to the timer's lateness, and takes out those who have waited too long. */
   private synchronized List<Ticket> review(long dueNanos) {
     long now = clock.nanos();
-    long lateNanos = now - dueNanos;
-    int narrowed = lateNanos > WINDOW_NANOS ? 0 : width * 3 / 4;
-    boolean narrows = lateNanos > LATE_NANOS && isShedding(now);
-    width = Math.min(size.width(), narrows ? Math.max(LEAST_WIDTH, narrowed) : width + 1);
+    onTimeNanos = now - dueNanos > LATE_NANOS ? onTimeNanos : now;
+    width =
+        now - onTimeNanos > 2 * WINDOW_NANOS
+            ? Math.clamp((long) (bestPerNano() * WINDOW_NANOS), LEAST_WIDTH, size.width())
+            : Math.min(size.width(), width + 1);
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
             .toList();
     stale.forEach(this::release);
-    watched = false;
-    watch();
+    watched =
+        waiting > 0
+            || (running.size() >= LEAST_WIDTH && now - running.getLast().sinceNanos < SLOW_NANOS);
+    if (watched) {
+      watch(now);
+    } else {
+      width = size.width();
+    }
     return stale;
   }
 

@@ -40,6 +40,9 @@ public final class Call implements AutoCloseable {
 
   private static final int LISTED_CHARACTERS = 2000;
 
+  /** A connection that ignores Retry-After is refused no more often than this. */
+  private static final long BETWEEN_REFUSALS_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
 
@@ -52,6 +55,7 @@ public final class Call implements AutoCloseable {
   private @Nullable Deadline deadline;
   private Lane.@Nullable Ticket ticket;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private boolean light;
   private boolean heavy;
   private volatile String text = "";
   private volatile String shape = "";
@@ -124,7 +128,8 @@ public final class Call implements AutoCloseable {
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
     // A write queues with the queries first, so that a surge sheds the same share of both.
     boolean write = kind == Admission.Kind.WRITE;
-    ticket = lane(write ? Admission.Kind.LIGHT : kind).enter(client);
+    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind));
+    light = kind == Admission.Kind.LIGHT;
     deadline = exchange.limitTo(parameters().millis("timeout", usualTimeoutMillis));
     text = description;
     backend.running().add(this);
@@ -132,6 +137,26 @@ public final class Call implements AutoCloseable {
     if (write) {
       moveTo(lane(kind));
     }
+    Fiber.queueUp();
+  }
+
+  private Lane.Ticket ticketFor(Lane lane) {
+    try {
+      return lane.enter(client);
+    } catch (HindsightException refusal) {
+      long sinceNanos = exchange.nanosSinceRefusal();
+      if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+        long holdNanos = Math.max(BETWEEN_REFUSALS_NANOS - sinceNanos, lane.spaceRefusal());
+        if (holdNanos > 0) {
+          Fiber.sleepNanos(holdNanos);
+        }
+      }
+      throw refusal;
+    }
+  }
+
+  private boolean awaitStore(String store) {
+    return light && moveTo(backend.admission().congested(store, exchange.loop()));
   }
 
   private Lane lane(Admission.Kind kind) {
@@ -151,19 +176,22 @@ public final class Call implements AutoCloseable {
     }
   }
 
-  /** Waits for a place in a lane, having left the last one. */
-  public void moveTo(Lane lane) {
+  /** Takes a place in a lane, having left the last one, and says whether it had to wait. */
+  public boolean moveTo(Lane lane) {
+    light = false;
     leaveLane();
-    ticket = lane.enter(client);
-    awaitTurn(ticket);
+    ticket = ticketFor(lane);
+    return awaitTurn(ticket);
   }
 
-  private void awaitTurn(Lane.Ticket place) {
-    if (!place.admitted().isDone()) {
-      waiting = true;
-      exchange.await(place.admitted());
-      waiting = false;
+  private boolean awaitTurn(Lane.Ticket place) {
+    if (place.admitted().isDone()) {
+      return false;
     }
+    waiting = true;
+    exchange.await(place.admitted());
+    waiting = false;
+    return true;
   }
 
   private void leaveLane() {
@@ -200,7 +228,9 @@ public final class Call implements AutoCloseable {
         deadline(),
         parameters().chooses("planner", "learned", "baseline"),
         !parameters().chooses("cache", "on", "off") && transaction == null,
-        transaction);
+        transaction,
+        null,
+        this::awaitStore);
   }
 
   /** The dataset that two parameters name, or null if neither is given. */

@@ -35,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   final Channel channel;
   final BodyBudget budget;
+  long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   private final Consumer<Exchange> handler;
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Exchange {
   public static final String FORM = "application/x-www-form-urlencoded";
 
+  public static final int RETRY_AFTER_SECONDS = 1;
   static final int MAX_TEXT_BYTES = 32 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -133,6 +134,11 @@ public final class Exchange {
 
   public long arrivalNanos() {
     return arrivalNanos;
+  }
+
+  /** How long ago this connection was last told to retry later. */
+  public long nanosSinceRefusal() {
+    return System.nanoTime() - connection.refusedNanos;
   }
 
   public Response response() {
@@ -297,7 +303,8 @@ public final class Exchange {
       return;
     }
     if (status == 429 || status == 503) {
-      response.header(HttpHeaderNames.RETRY_AFTER, 1);
+      response.header(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+      connection.refusedNanos = System.nanoTime();
     }
     response.send(status, Problem.MEDIA_TYPE, Problem.of(failure, outcome));
   }
