@@ -10,6 +10,17 @@ import java.util.function.BiConsumer;
 public final class Encoder {
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+
+  /** For a message that is built and then copied out. */
+  public static final Spares<Encoder> SPARES =
+      new Spares<>(
+          () -> new Encoder(4096),
+          spare -> {
+            spare.clear();
+            return spare.array.length <= MAX_SPARE_BYTES;
+          });
+
   private byte[] array;
   private int size;
 

@@ -4,6 +4,10 @@ import java.util.Arrays;
 
 /** Terms in one growing array, numbered densely from 1. For one thread at a time. */
 public final class TermTable implements Terms {
+  private static final int MAX_SPARE_BYTES = 128 << 10;
+
+  public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
+
   private byte[] arena = new byte[1024];
   private int[] ends = new int[32];
   private long[] hashes = new long[32];
@@ -67,6 +71,14 @@ public final class TermTable implements Terms {
       }
       buckets[bucket] = UNBOUND;
     }
+  }
+
+  private boolean recycle() {
+    if (arena.length > MAX_SPARE_BYTES || 20L * ends.length > MAX_SPARE_BYTES) {
+      return false;
+    }
+    truncate(0);
+    return true;
   }
 
   private int bucketOf(long hash, byte[] array, int offset, int length) {

@@ -25,6 +25,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
         new Pairs(
             run,
             input,
+            0,
             sink,
             (output, nodes, count) ->
                 output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));

@@ -17,12 +17,12 @@ final class Pairs {
   private int[] right;
   private int count;
 
-  Pairs(Run run, Batch input, Sink sink, Completion completion) {
+  Pairs(Run run, Batch input, int rightRows, Sink sink, Completion completion) {
     this.run = run;
     this.input = input;
     this.sink = sink;
     this.completion = completion;
-    left = new int[Math.max(16, input.size())];
+    left = new int[Math.max(input.size(), Math.clamp(rightRows, 16, 1024))];
     right = new int[left.length];
   }
 

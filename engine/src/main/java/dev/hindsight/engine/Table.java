@@ -12,7 +12,8 @@ public final class Table {
   private final int[][] columns;
   private final boolean[] hasUnbound;
   private int size;
-  private @Nullable Index index;
+  private @Nullable RowIndex index;
+  private int[] indexed = {};
 
   public Table(int[] slots) {
     this.slots = slots;
@@ -32,10 +33,15 @@ public final class Table {
   /** Adds the first rows of some columns, one for each of this table's slots. */
   public void addAll(int[][] source, int count) {
     for (int i = 0; i < columns.length; i++) {
-      if (size + count > columns[i].length) {
-        columns[i] = Arrays.copyOf(columns[i], Math.max(size + count, 2 * size));
+      if (size == 0 && source[i].length == count) {
+        // Shared, and so never written: it is full, and the next rows go into a copy.
+        columns[i] = source[i];
+      } else {
+        if (size + count > columns[i].length) {
+          columns[i] = Arrays.copyOf(columns[i], Math.max(size + count, 2 * size));
+        }
+        System.arraycopy(source[i], 0, columns[i], size, count);
       }
-      System.arraycopy(source[i], 0, columns[i], size, count);
       hasUnbound[i] |= anyUnbound(source[i], count);
     }
     size += count;
@@ -59,13 +65,12 @@ public final class Table {
         hashed[hashedCount++] = i;
       }
     }
-    Index by = indexOn(run, Arrays.copyOf(hashed, hashedCount));
+    RowIndex by = indexOn(run, Arrays.copyOf(hashed, hashedCount));
     int[][] probe = new int[hashedCount][];
     Arrays.setAll(probe, i -> input.columns()[slots[hashed[i]]]);
-    Pairs pairs = new Pairs(run, input, sink, this::merge);
+    Pairs pairs = new Pairs(run, input, size, sink, this::merge);
     for (int row = 0; row < input.size(); row++) {
-      int key = by.keys.find(probe, row);
-      for (int mine = key < 0 ? -1 : by.first[key]; mine >= 0; mine = by.next[mine]) {
+      for (int mine = by.first(probe, row); mine >= 0; mine = by.next(mine)) {
         if (compare && agreements(run, input, row, mine) < 0) {
           continue;
         }
@@ -120,18 +125,12 @@ public final class Table {
     return left;
   }
 
-  private Index indexOn(Run run, int[] hashed) {
-    if (index == null || !Arrays.equals(index.hashed, hashed)) {
-      index = new Index(hashed, new TupleSet(hashed.length), new int[size], new int[size]);
-      int[][] source = new int[hashed.length][];
-      Arrays.setAll(source, i -> columns[hashed[i]]);
-      Arrays.fill(index.first, -1);
-      for (int row = size - 1; row >= 0; row--) {
-        int key = index.keys.add(source, row);
-        index.next[row] = index.first[key];
-        index.first[key] = row;
-        run.spend(1);
-      }
+  private RowIndex indexOn(Run run, int[] hashed) {
+    if (index == null || !Arrays.equals(indexed, hashed)) {
+      int[][] keys = new int[hashed.length][];
+      Arrays.setAll(keys, i -> columns[hashed[i]]);
+      index = new RowIndex(run, keys, size);
+      indexed = hashed;
     }
     return index;
   }
@@ -144,7 +143,4 @@ public final class Table {
     }
     return false;
   }
-
-  /** The rows of each key, as chains that end in -1. */
-  private record Index(int[] hashed, TupleSet keys, int[] first, int[] next) {}
 }

@@ -36,7 +36,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private final Query query;
   private final Budget budget;
   private final ResultSink sink;
-  private final TermTable terms = new TermTable();
+  private final TermTable terms = TermTable.SPARES.borrow();
   private final List<ShardCall> calls = new ArrayList<>();
   private double limitMicros;
 
@@ -206,6 +206,7 @@ final class QueryRun extends Run implements AutoCloseable {
   @Override
   public void close() {
     calls.forEach(ShardCall::close);
+    TermTable.SPARES.giveBack(terms);
     if (countedBytes != 0) {
       federation.heldBytes().addAndGet(-countedBytes);
     }

@@ -37,8 +37,10 @@ final class RemoteOperator implements Operator {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int MIN_PAGE_ROWS = 16;
 
-  /** A request, and whether rows like its own may come from another store. */
-  private record Sent(ShardCall call, Router.Target target, boolean overlaps) {}
+  /**
+   * A request, the numbers of its keys, and whether rows like its own may come from another store.
+   */
+  private record Sent(ShardCall call, int[] keys, boolean overlaps) {}
 
   /** The keys that one run has asked about, and the rows that they gave. */
   private final class Memory {
@@ -148,6 +150,7 @@ final class RemoteOperator implements Operator {
     int first = memory.keys.size();
     int[][] columns = input.columns(fragment.keys());
     int[] numbers = new int[input.size()];
+    memory.keys.expect(input.size());
     for (int row = 0; row < numbers.length; row++) {
       numbers[row] = memory.keys.add(columns, row) + 1;
     }
@@ -181,8 +184,8 @@ final class RemoteOperator implements Operator {
     int width = fragment.keys().length;
     Slice slice = new Slice();
     for (int next = 0; next < target.count; ) {
-      Router.Target part = new Router.Target(shard);
-      Encoder keys = new Encoder(Math.min(MAX_REQUEST_BYTES, 64 * width * target.count));
+      int from = next;
+      Encoder keys = Encoder.SPARES.borrow();
       for (; next < target.count && keys.size() < MAX_REQUEST_BYTES; next++) {
         for (int i = 0; i < width; i++) {
           int id = memory.keys.column(i)[target.keys[next]];
@@ -193,9 +196,10 @@ final class RemoteOperator implements Operator {
             keys.slice(slice);
           }
         }
-        part.add(target.keys[next] + 1);
       }
-      Encoder head = new Encoder(fragmentBytes.length + 192);
+      int[] numbers = new int[next - from];
+      Arrays.setAll(numbers, i -> target.keys[from + i] + 1);
+      Encoder head = Encoder.SPARES.borrow();
       Requests.open(
           head,
           new Requests.Header(
@@ -211,11 +215,13 @@ final class RemoteOperator implements Operator {
           fragmentBytes,
           dataset,
           run);
-      byte[] request = head.number(part.count).followedBy(keys);
+      byte[] request = head.number(numbers.length).followedBy(keys);
+      Encoder.SPARES.giveBack(head);
+      Encoder.SPARES.giveBack(keys);
       memory.pending.add(
           new Sent(
-              new ShardCall(run, shard, fragment, request, (long) width * part.count),
-              part,
+              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
+              numbers,
               overlaps));
     }
   }
@@ -256,19 +262,19 @@ final class RemoteOperator implements Operator {
     int[][] columns = new int[tableSlots.length][total];
     int at = 0;
     for (int i = 0; i < pages.size(); i++) {
-      Router.Target target = memory.pending.get(i).target;
+      int[] keys = memory.pending.get(i).keys;
       for (Page page : pages.get(i)) {
-        page.read(run, target.keys, target.count, columns, at, run.footprint());
+        page.read(run, keys, keys.length, columns, at, run.footprint());
         at += page.rows();
       }
       // Replicas count a key once for each shard that got it.
-      run.count(dispatch.firstItem(), -target.count, 0);
+      run.count(dispatch.firstItem(), -keys.length, 0);
     }
     run.count(dispatch.firstItem(), memory.unreadKeys, 0);
     memory.unreadKeys = 0;
     Batch rows = new Batch(columns, total);
     if (overlaps && answering > 1) {
-      TupleSet seen = new TupleSet(columns.length);
+      TupleSet seen = new TupleSet(columns.length).expect(total);
       rows = rows.where(row -> seen.addIfNew(columns, row));
       if (isCoverable && rows.size() < total) {
         noteRepeats(run, memory.pending, pages, rows.size());
@@ -325,7 +331,7 @@ final class RemoteOperator implements Operator {
           sent.call.readAhead(rows);
         }
         int[][] columns = new int[tableSlots.length][page.rows()];
-        page.read(run, sent.target.keys, sent.target.count, columns, 0, run.footprint());
+        page.read(run, sent.keys, sent.keys.length, columns, 0, run.footprint());
         Batch found = new Batch(columns, page.rows());
         if (sent.overlaps && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
           checker = checker == null ? checker(run) : checker;

@@ -33,7 +33,7 @@ final class FragmentRun extends ShardRun {
   private final Cursors cursors;
   private final Deadline deadline;
   private final @Nullable Footprint footprint;
-  private final Encoder body = new Encoder(512);
+  private final Encoder body = Encoder.SPARES.borrow();
   private final Slice slice = new Slice();
   private TupleSet sentTerms = new TupleSet(1);
   private @Nullable TupleSet sentRows;
@@ -70,7 +70,9 @@ final class FragmentRun extends ShardRun {
       if (input.size() > 0) {
         operator.run(this, input, this::write);
       }
-      demand.reply().complete(takePage(0));
+      byte[] page = takePage(0);
+      Encoder.SPARES.giveBack(body);
+      demand.reply().complete(page);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       demand.reply().completeExceptionally(HindsightException.of(failure));
     }
@@ -145,6 +147,7 @@ final class FragmentRun extends ShardRun {
     columns[0] =
         fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
     int[][] cell = new int[1][];
+    sentTerms.expect(batch.size() * outputs.length);
     for (int row = 0; row < batch.size(); row++) {
       if (row % WARMED == 0 && batch.size() - row >= MIN_WARMED) {
         for (int i = 1; i < columns.length; i++) {
@@ -170,7 +173,7 @@ final class FragmentRun extends ShardRun {
 
   private boolean isRepeat(int[][] columns, int row) {
     if (sentRows == null || sentRows.size() == MAX_DEDUPLICATED_ROWS) {
-      sentRows = new TupleSet(columns.length);
+      sentRows = new TupleSet(columns.length).expect(columns[0].length);
     }
     return !sentRows.addIfNew(columns, row);
   }

@@ -53,7 +53,7 @@ public abstract sealed class Answer implements ResultSink
       return false;
     }
     if (output != null) {
-      output.giveBack();
+      Output.SPARES.giveBack(output);
       output = null;
     }
     count = 0;
@@ -71,13 +71,13 @@ public abstract sealed class Answer implements ResultSink
     end(out);
     exchange.check();
     response().end(200, out.bytes(), out.length());
-    out.giveBack();
+    Output.SPARES.giveBack(out);
   }
 
   /** Taken late, so that a query holds no buffer while it waits for its first rows. */
   final Output output() {
     if (output == null) {
-      output = Output.borrow();
+      output = Output.SPARES.borrow();
       start(output);
     }
     return output;

@@ -4,33 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Slice;
-import java.util.ArrayDeque;
+import dev.hindsight.core.Spares;
 import java.util.Arrays;
 
 /** A growing array of text. Each thread keeps a few for its next answers. */
 final class Output {
-  private static final int MAX_SPARES = 16;
+
   private static final int MAX_SPARE_BYTES = 1 << 20;
-  private static final ThreadLocal<ArrayDeque<Output>> SPARES =
-      ThreadLocal.withInitial(ArrayDeque::new);
+  static final Spares<Output> SPARES =
+      new Spares<>(
+          Output::new,
+          spare -> {
+            spare.clear();
+            return spare.bytes.length <= MAX_SPARE_BYTES;
+          });
 
   private byte[] bytes = new byte[32 << 10];
   private int length;
 
-  static Output borrow() {
-    Output spare = SPARES.get().pollLast();
-    return spare != null ? spare : new Output();
-  }
-
   static byte[] encode(String text) {
     return text.getBytes(UTF_8);
-  }
-
-  void giveBack() {
-    length = 0;
-    if (bytes.length <= MAX_SPARE_BYTES && SPARES.get().size() < MAX_SPARES) {
-      SPARES.get().addLast(this);
-    }
   }
 
   byte[] bytes() {
