@@ -61,9 +61,7 @@ run_hindsight() {
     tuning=${tuning/-XX:+UseSerialGC/}
   fi
   # The options are split into words on purpose.
-  exec "$JAVA_HOME/bin/java" --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED \
-    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    -XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled \
+  exec "$JAVA_HOME/bin/java" "@$lib/jvm.options" \
     -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 $tuning ${HINDSIGHT_JAVA_OPTIONS:-} \
     -cp "$lib/*" dev.hindsight.cli.Main "$@"
 }

@@ -3,7 +3,6 @@ package dev.hindsight.catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** A superset of some terms' {@code Term.namespace} values. Past a cap it becomes {@link #ANY}. */
 public final class Namespaces {
@@ -18,11 +17,15 @@ public final class Namespaces {
   }
 
   public static Namespaces of(int... namespaces) {
-    int[] sorted =
-        namespaces.length <= 1
-            ? namespaces.clone()
-            : IntStream.of(namespaces).distinct().sorted().toArray();
-    return sorted.length > CAP ? ANY : new Namespaces(sorted);
+    int[] sorted = namespaces.clone();
+    Arrays.sort(sorted);
+    int count = 0;
+    for (int namespace : sorted) {
+      if (count == 0 || sorted[count - 1] != namespace) {
+        sorted[count++] = namespace;
+      }
+    }
+    return count > CAP ? ANY : new Namespaces(Arrays.copyOf(sorted, count));
   }
 
   public boolean contains(int namespace) {
@@ -50,12 +53,16 @@ public final class Namespaces {
     }
     for (int namespace : other.sorted) {
       if (!contains(namespace)) {
-        return sorted.length == 0
-            ? other
-            : of(IntStream.concat(IntStream.of(sorted), IntStream.of(other.sorted)).toArray());
+        return sorted.length == 0 ? other : merged(other);
       }
     }
     return this;
+  }
+
+  private Namespaces merged(Namespaces other) {
+    int[] both = Arrays.copyOf(sorted, sorted.length + other.sorted.length);
+    System.arraycopy(other.sorted, 0, both, sorted.length, other.sorted.length);
+    return of(both);
   }
 
   public void encode(Encoder out) {

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCache implements QueryRunner {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
-  private static final int SIGHTING_BITS = 18;
 
   private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
 
@@ -93,8 +93,8 @@ public final class ResultCache implements QueryRunner {
                       + key.parameters.stream().mapToInt(term -> 40 + term.bytes().length).sum())
           .build();
 
-  /** The hashes of queries seen lately. A result is kept only from its second sighting on. */
-  private final int[] sightings = new int[1 << SIGHTING_BITS];
+  /** A result is kept only from its second sighting on. */
+  private final Sightings sightings = new Sightings();
 
   private final LongAdder hits = new LongAdder();
   private @Nullable Catalog heard;
@@ -141,7 +141,7 @@ public final class ResultCache implements QueryRunner {
       if (entry.rows > 0) {
         sink.rows(entry.columns, entry.rows, entry);
       }
-    } else if (entry == null && !seenBefore(key)) {
+    } else if (entry == null && !sightings.again(key.hashCode())) {
       next.run(query, sink);
     } else {
       fill(key, query, sink);
@@ -155,14 +155,6 @@ public final class ResultCache implements QueryRunner {
     if (!footprint.isTooLarge() && Outline.of(query.shape()).dependsOnDataAlone()) {
       entries.put(key, new Entry(recorder, footprint.regions(), query.catalog().version()));
     }
-  }
-
-  private boolean seenBefore(Key key) {
-    int hash = key.hashCode();
-    int at = (hash * 0x9E3779B9) >>> (Integer.SIZE - SIGHTING_BITS);
-    boolean seen = sightings[at] == hash;
-    sightings[at] = hash;
-    return seen;
   }
 
   /** Passes a result on, and copies it while it is small. */

@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Term;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ final class StencilCache {
   private final Cache<String, Roles> roles = cache((outline, _) -> 256 + 4 * outline.length());
   private final Cache<Variant, Stencil> stencils =
       cache((variant, _) -> 2048 + 16 * (variant.outline.length() + variant.fixed.length()));
+
+  /** Learning takes two parses, which a query that comes only once would not repay. */
+  private final Sightings sightings = new Sightings();
 
   private record Roles(String outline, BitSet open, Map<String, String> prefixes) {}
 
@@ -56,6 +60,10 @@ final class StencilCache {
   private @Nullable ParsedQuery parse(Skeleton skeleton, String base) {
     Roles known = roles.getIfPresent(skeleton.outline());
     if (known == null) {
+      if (!sightings.again(skeleton.outline().hashCode())) {
+        return null;
+      }
+
       known = Queries.withinStack(() -> learnRoles(skeleton, base));
       roles.put(known.outline, known);
     }

@@ -150,7 +150,8 @@ class FastPathFuzzTest {
     int answered = 0;
     for (int i = 0; i < CASES; i++) {
       String text = draw(QUERIES);
-      ParsedQuery fast = cache.parse(text, Queries.DEFAULT_BASE);
+      cache.parse(text, Queries.DEFAULT_BASE);
+ParsedQuery fast = cache.parse(text, Queries.DEFAULT_BASE);
       if (fast != null) {
         answered++;
         ParsedQuery full =

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.NodeConfig;
@@ -31,16 +32,8 @@ public final class NodeProcess {
       "set -m; trap '' HUP; \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
   private static final long MAX_LOG_BYTES = 16 << 20;
-  private static final List<String> COMMON_OPTIONS =
-      List.of(
-          "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:-UsePerfData",
-          "-XX:MetaspaceSize=128m",
-          "-Dio.netty.leakDetection.level=disabled");
+  private static final List<String> NODE_OPTIONS =
+      List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "-XX:MetaspaceSize=128m");
 
   private final Path cluster;
   private final NodeConfig node;
@@ -104,7 +97,8 @@ public final class NodeProcess {
     List<String> command = new ArrayList<>(List.of("bash", "-c", DETACH, log().toString()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker());
-    command.addAll(COMMON_OPTIONS);
+    command.addAll(commonOptions());
+    command.addAll(NODE_OPTIONS);
     command.addAll(sizing.javaOptions(node));
     command.addAll(
         List.of(
@@ -118,6 +112,13 @@ public final class NodeProcess {
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     try (InputStream id = builder.start().getInputStream()) {
       Files.write(pidFile(), id.readAllBytes());
+    }
+  }
+
+  private static List<String> commonOptions() throws IOException {
+    try (InputStream file = NodeProcess.class.getResourceAsStream("/jvm.options")) {
+      String text = new String(requireNonNull(file).readAllBytes(), UTF_8);
+      return text.lines().filter(line -> line.startsWith("-")).toList();
     }
   }
 
