@@ -1,14 +1,12 @@
 package dev.hindsight.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Slots outside the heap for the pages of {@link PagedFile}s, reused oldest first. For any thread.
@@ -28,6 +26,8 @@ final class PageCache {
   /** Far more than there are threads, each of which may be filling one. */
   private static final int LEAST_SLOTS = 512;
 
+  private static final VarHandle TICKETS = MethodHandles.arrayElementVarHandle(long[].class);
+
   interface Filler {
     void fill(ByteBuffer slot);
   }
@@ -37,7 +37,7 @@ final class PageCache {
   private final int mostSlots;
   private final LongPredicate mayHold;
   private final BitSet filling = new BitSet();
-  private @Nullable AtomicLongArray[] tables = new AtomicLongArray[LEAST_SLOTS];
+  private long[][] tables = new long[LEAST_SLOTS][];
   private int[] pages = new int[LEAST_SLOTS];
   private int slots;
   private int oldest;
@@ -53,17 +53,21 @@ final class PageCache {
     mostSlots = (int) Math.min(SLOT_MASK, memory.byteSize() >>> PAGE_BITS);
   }
 
+  static long ticket(long[] table, int page) {
+    return (long) TICKETS.getAcquire(table, page);
+  }
+
   /** Where in the memory a ticket's page starts. */
   static long start(long ticket) {
     return (ticket & SLOT_MASK) << PAGE_BITS;
   }
 
   /** Fills a slot, and unless that throws, enters its ticket in the table and returns it. */
-  long load(AtomicLongArray table, int page, Filler filler) {
+  long load(long[] table, int page, Filler filler) {
     long ticket = take(table, page);
     try {
       filler.fill(memory.asSlice(start(ticket), PAGE_BYTES).asByteBuffer());
-      table.set(page, ticket);
+      TICKETS.setVolatile(table, page, ticket);
       return ticket;
     } finally {
       synchronized (this) {
@@ -72,7 +76,7 @@ final class PageCache {
     }
   }
 
-  private synchronized long take(AtomicLongArray table, int page) {
+  private synchronized long take(long[] table, int page) {
     int slot = mayGrow() ? grow() : evict();
     filling.set(slot);
     tables[slot] = table;
@@ -98,7 +102,7 @@ final class PageCache {
       slot = oldest;
       oldest = (oldest + 1) % slots;
     } while (filling.get(slot));
-    requireNonNull(tables[slot]).set(pages[slot], NO_TICKET);
+    TICKETS.setVolatile(tables[slot], pages[slot], NO_TICKET);
     return slot;
   }
 

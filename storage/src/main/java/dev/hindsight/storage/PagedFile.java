@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +25,16 @@ final class PagedFile implements SegmentBytes {
   private static final int PAGE_MASK = PAGE_BYTES - 1;
   private static final int CHUNK_BYTES = 64 * PAGE_BYTES;
 
+  /** A constant, so that the compiler drops its checks. Tickets only ever lead into the cache. */
+  private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private final Path path;
   private final FileChannel channel;
   private final PageCache cache;
-  private final MemorySegment memory;
+  private final long address;
   private final long size;
   private final int[] checksums;
-  private final AtomicLongArray tickets;
+  private final long[] tickets;
   private volatile @Nullable HindsightException damage;
 
   /** Takes over the open channel of a file that was found to have this checksum. */
@@ -40,10 +42,10 @@ final class PagedFile implements SegmentBytes {
     this.path = path;
     this.channel = channel;
     this.cache = cache;
-    memory = cache.memory;
+    address = cache.memory.address();
     size = channel.size() - StoredFile.FOOTER_BYTES;
     checksums = new int[Math.toIntExact(Math.ceilDiv(size, PAGE_BYTES))];
-    tickets = new AtomicLongArray(checksums.length);
+    tickets = new long[checksums.length];
     CRC32C whole = new CRC32C();
     ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
     for (long at = 0; at < size; at += CHUNK_BYTES) {
@@ -76,9 +78,9 @@ final class PagedFile implements SegmentBytes {
   public long getLong(long at) {
     int page = (int) (at >>> PAGE_BITS);
     int offset = (int) at & PAGE_MASK;
-    long ticket = tickets.getAcquire(page);
+    long ticket = PageCache.ticket(tickets, page);
     if (ticket != NO_TICKET && offset <= PAGE_BYTES - Long.BYTES) {
-      long value = memory.get(StoredFile.LONG, PageCache.start(ticket) + offset);
+      long value = ALL_MEMORY.get(StoredFile.LONG, address + PageCache.start(ticket) + offset);
       if (stillHolds(page, ticket)) {
         return value;
       }
@@ -99,19 +101,19 @@ final class PagedFile implements SegmentBytes {
       int page = (int) ((at + done) >>> PAGE_BITS);
       int start = (int) (at + done) & PAGE_MASK;
       int count = Math.min(length - done, PAGE_BYTES - start);
-      long ticket = tickets.getAcquire(page);
+      long ticket = PageCache.ticket(tickets, page);
       if (ticket == NO_TICKET) {
         ticket = cache.load(tickets, page, slot -> fill(page, slot));
       }
-      long from = PageCache.start(ticket) + start;
-      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, from, into, offset + done, count);
+      long from = address + PageCache.start(ticket) + start;
+      MemorySegment.copy(ALL_MEMORY, ValueLayout.JAVA_BYTE, from, into, offset + done, count);
       done += stillHolds(page, ticket) ? count : 0;
     }
   }
 
   private boolean stillHolds(int page, long ticket) {
     VarHandle.acquireFence();
-    return tickets.getAcquire(page) == ticket;
+    return PageCache.ticket(tickets, page) == ticket;
   }
 
   private void fill(int page, ByteBuffer slot) {
