@@ -40,6 +40,9 @@ final class Uploads {
   /** A node with this many files on their way is behind, and gets no more for now. */
   private static final int MAX_FILES_PER_NODE = 48;
 
+  /** A replica that lags has a chunk of each such file in its heap. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
   private final Network network;
   private final Executor threads;
   private final Layout layout;
@@ -116,11 +119,13 @@ final class Uploads {
       if (underWay.incrementAndGet() > MAX_FILES_PER_NODE) {
         throw new HindsightException(ErrorCode.NOT_READY, node + " has fallen behind");
       }
-      for (long offset = 0; offset < file.length(); offset += SegmentFile.CHUNK_BYTES) {
+      for (long offset = 0; offset < file.length(); offset += CHUNK_BYTES) {
         if (stopped) {
           throw new HindsightException(ErrorCode.CANCELLED, "the load has ended");
         }
-        var request = new ReplicaRequest.Upload(file, offset, SegmentFile.readChunk(path, offset));
+        var request =
+            new ReplicaRequest.Upload(
+                file, offset, SegmentFile.readChunk(path, offset, CHUNK_BYTES));
         Fiber.await(network.call(node, Service.REPLICA, request.encode(shard.id()), CHUNK_MILLIS));
       }
     } finally {

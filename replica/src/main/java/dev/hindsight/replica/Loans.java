@@ -85,7 +85,8 @@ final class Loans implements AutoCloseable {
     if (loan == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "that checkpoint is no longer pinned");
     }
-    return SegmentFile.readChunk(loan.checkpoint().files().get(request.file()), request.offset());
+    return SegmentFile.readChunk(
+        loan.checkpoint().files().get(request.file()), request.offset(), SegmentFile.CHUNK_BYTES);
   }
 
   /** Ends the loans that have gone unused, and says whether any is left. */

@@ -168,7 +168,7 @@ final class SegmentShelf {
   }
 
   byte[] read(SegmentFile file, long offset) throws IOException {
-    byte[] chunk = SegmentFile.readChunk(path(file), offset);
+    byte[] chunk = SegmentFile.readChunk(path(file), offset, SegmentFile.CHUNK_BYTES);
     keep(file.load(), true);
     return chunk;
   }

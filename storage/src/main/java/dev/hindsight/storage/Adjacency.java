@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,14 +165,16 @@ final class Adjacency {
     private final Column.Writer values;
     private final Column.Writer tags;
     private final StoredFile.Output output;
-    private int[] partKeys = new int[64];
+    private final Ints partKeys;
     private int partKeyCount;
     private int partRowCount;
     private int lastPredicate;
     private int lastValue;
     private boolean repeatsTriples;
 
-    Writer(StoredFile.Output output, boolean tagged) {
+    /** The table is scratch, with room for every term. */
+    Writer(StoredFile.Output output, boolean tagged, Ints partKeys) {
+      this.partKeys = partKeys;
       this.tagged = tagged;
       keys = new Column.Writer(output);
       starts = new Column.Writer(output);
@@ -185,11 +188,8 @@ final class Adjacency {
         finishPart();
         lastPredicate = predicate;
       }
-      if (partKeyCount == 0 || partKeys[partKeyCount - 1] != key) {
-        if (partKeyCount == partKeys.length) {
-          partKeys = Arrays.copyOf(partKeys, 2 * partKeyCount);
-        }
-        partKeys[partKeyCount++] = key;
+      if (partKeyCount == 0 || partKeys.get(partKeyCount - 1) != key) {
+        partKeys.set(partKeyCount++, key);
         keys.add(key);
         starts.add(values.size());
       } else {
@@ -233,8 +233,8 @@ final class Adjacency {
       if (partKeyCount == 0) {
         return;
       }
-      int lowest = partKeys[0];
-      int highest = partKeys[partKeyCount - 1];
+      int lowest = partKeys.get(0);
+      int highest = partKeys.get(partKeyCount - 1);
       int shift = 0;
       while ((highest - lowest) >>> shift >>> WORD_BITS > partKeyCount / KEYS_PER_WORD) {
         shift++;
@@ -257,9 +257,9 @@ final class Adjacency {
       for (int number = 0; number < words; number++) {
         long word = (long) (firstKey + next) << Integer.SIZE;
         for (;
-            next < partKeyCount && (partKeys[next] - lowest) >>> shift >>> WORD_BITS == number;
+            next < partKeyCount && (partKeys.get(next) - lowest) >>> shift >>> WORD_BITS == number;
             next++) {
-          word |= 1L << (((partKeys[next] - lowest) >>> shift) & WORD_MASK);
+          word |= 1L << (((partKeys.get(next) - lowest) >>> shift) & WORD_MASK);
         }
         output.buffer().fixed(word);
       }

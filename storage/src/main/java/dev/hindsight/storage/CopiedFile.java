@@ -12,11 +12,25 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A private copy of a whole file, which later damage to the file cannot reach. */
-record CopiedFile(MemorySegment memory, Arena arena) implements SegmentBytes {
+record CopiedFile(MemorySegment memory, Arena arena, Runnable onClose) implements SegmentBytes {
   private static final int CHUNK_BYTES = 1 << 20;
 
-  /** Fills the memory from a file that was found to have this checksum. */
-  void fill(Path path, FileChannel channel, int checksum) throws IOException {
+  /** Copies so many bytes of a file that was found to have this checksum. */
+  @SuppressWarnings("MustBeClosedChecker") // Closing the copy closes its arena.
+  static CopiedFile read(Path path, FileChannel channel, int checksum, long bytes, Runnable onClose)
+      throws IOException {
+    Arena arena = Arena.ofShared();
+    CopiedFile copy = new CopiedFile(NativeMemory.allocate(bytes, arena), arena, onClose);
+    try {
+      copy.fill(path, channel, checksum);
+      return copy;
+    } catch (IOException | RuntimeException failure) {
+      copy.close();
+      throw failure;
+    }
+  }
+
+  private void fill(Path path, FileChannel channel, int checksum) throws IOException {
     CRC32C actual = new CRC32C();
     for (long at = 0; at < size(); at += CHUNK_BYTES) {
       ByteBuffer chunk = memory.asSlice(at, Math.min(CHUNK_BYTES, size() - at)).asByteBuffer();
@@ -48,5 +62,6 @@ record CopiedFile(MemorySegment memory, Arena arena) implements SegmentBytes {
   @Override
   public void close() {
     arena.close();
+    onClose.run();
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -122,18 +123,21 @@ final class Dictionary {
   static final class Writer {
     private final StoredFile.Output output;
     private final Column.Writer blocks;
-    private final int[] ordinals;
-    private final byte[] marks;
+    private final Ints ordinals;
+
+    /** Four to an int. */
+    private final Ints marks;
+
     private final Encoder text = new Encoder();
     private final int[] shared = new int[BLOCK];
     private final int[] ends = new int[BLOCK];
     private int size;
 
-    Writer(StoredFile.Output output, int terms) {
+    Writer(StoredFile.Output output, int terms, Tables tables) {
       this.output = output;
       blocks = new Column.Writer(output);
-      ordinals = new int[slotsFor(terms)];
-      marks = new byte[ordinals.length];
+      ordinals = tables.ints(slotsFor(terms));
+      marks = tables.ints(Math.ceilDiv(ordinals.length, Integer.BYTES));
     }
 
     void add(Slice term, long hash) throws IOException {
@@ -151,11 +155,12 @@ final class Dictionary {
         writeBlock();
       }
       int slot = firstSlot(hash, ordinals.length);
-      while (ordinals[slot] != 0) {
+      while (ordinals.get(slot) != 0) {
         slot = slot + 1 == ordinals.length ? 0 : slot + 1;
       }
-      ordinals[slot] = size;
-      marks[slot] = (byte) mark(hash);
+      ordinals.set(slot, size);
+      marks.set(
+          slot / Integer.BYTES, marks.get(slot / Integer.BYTES) | mark(hash) << markShift(slot));
     }
 
     void finish(Encoder metadata) throws IOException {
@@ -165,9 +170,14 @@ final class Dictionary {
       blocks.finish(metadata.number(size));
       Column.Writer slots = new Column.Writer(output);
       for (int slot = 0; slot < ordinals.length; slot++) {
-        slots.add((long) ordinals[slot] << MARK_BITS | marks[slot]);
+        int mark = (marks.get(slot / Integer.BYTES) >>> markShift(slot)) & MARK_MASK;
+        slots.add((long) ordinals.get(slot) << MARK_BITS | mark);
       }
       slots.finish(metadata);
+    }
+
+    private static int markShift(int slot) {
+      return Byte.SIZE * (slot % Integer.BYTES);
     }
 
     private void writeBlock() throws IOException {

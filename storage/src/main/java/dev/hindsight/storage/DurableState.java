@@ -114,9 +114,17 @@ final class DurableState {
       for (Segment input : inputs) {
         input.verify();
       }
-      written.addAll(
-          write(
-              new Merge(generation.sealed, from, from + inputs.size(), subjects, checkCancelled)));
+      try (Tables tables = new Tables()) {
+        written.addAll(
+            write(
+                new Merge(
+                    generation.sealed,
+                    from,
+                    from + inputs.size(),
+                    subjects,
+                    tables,
+                    checkCancelled)));
+      }
       replace(inputs, written);
     } catch (NotWritten failure) {
       deleteUnused(written, generation);
@@ -152,18 +160,19 @@ final class DurableState {
   }
 
   private void replace(List<Segment> inputs, List<Segment> written) throws IOException {
-    Renumbering swap = Renumbering.replacing(timeline, inputs, written);
     synchronized (timeline.renumbering) {
-      // Before this lock is taken, or flushes would wait for the loads above to be linked again.
-      swap.draft();
-      synchronized (this) {
-        List<Segment> next = new ArrayList<>(segments);
-        int from = next.indexOf(inputs.getFirst());
-        next.subList(from, from + inputs.size()).clear();
-        next.addAll(from, written);
-        publish(version, next, swap);
-        for (Segment input : inputs) {
-          Files.delete(input.path);
+      try (Renumbering swap = Renumbering.replacing(timeline, inputs, written)) {
+        // Before this lock is taken, or flushes would wait for the loads above to be linked again.
+        swap.draft();
+        synchronized (this) {
+          List<Segment> next = new ArrayList<>(segments);
+          int from = next.indexOf(inputs.getFirst());
+          next.subList(from, from + inputs.size()).clear();
+          next.addAll(from, written);
+          publish(version, next, swap);
+          for (Segment input : inputs) {
+            Files.delete(input.path);
+          }
         }
       }
     }

@@ -2,8 +2,9 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Sealed layers, which are the state at one version, and a delta with the changes since. It holds
@@ -23,9 +24,18 @@ final class Generation {
   /** What most readers want, so it is made once. */
   private volatile Stack newest;
 
-  /** The caller is the one holder. */
-  Generation(long sealedVersion, Stack sealed, Delta empty) {
-    this(sealedVersion, sealed, empty, 0);
+  /** Seals some more layers on a stack, under an empty delta. The caller is the one holder. */
+  static Generation sealing(
+      long version, Stack below, List<? extends Layer> more, int deltaEntries) {
+    Numbering terms =
+        below.terms.rebuilt(
+            Stream.concat(below.terms.list().stream(), more.stream()).distinct().toList());
+    try {
+      Stack sealed = Stack.of(terms, Stream.concat(below.list().stream(), more.stream()).toList());
+      return new Generation(version, sealed, new Delta(deltaEntries), 0);
+    } finally {
+      terms.release();
+    }
   }
 
   private Generation(long sealedVersion, Stack sealed, Delta delta, int commits) {
@@ -36,7 +46,7 @@ final class Generation {
     deltaLink = Link.of(sealed.terms, recent, delta.termCapacity());
     newest = stackWith(recent);
     published = commits;
-    forEachSegment(Segment::retain);
+    sealed.terms.retain();
   }
 
   /**
@@ -73,15 +83,8 @@ final class Generation {
 
   void release() {
     if (holders.decrementAndGet() == 0) {
-      forEachSegment(Segment::release);
-    }
-  }
-
-  private void forEachSegment(Consumer<Segment> action) {
-    for (Layer layer : sealed.terms.list()) {
-      if (layer instanceof Segment segment) {
-        action.accept(segment);
-      }
+      sealed.terms.release();
+      deltaLink.release();
     }
   }
 

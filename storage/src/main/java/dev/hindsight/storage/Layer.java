@@ -13,6 +13,11 @@ interface Layer {
     DELETED
   }
 
+  /** Adds a holder, for a layer that has memory outside the heap. */
+  default void retain() {}
+
+  default void release() {}
+
   int termCount();
 
   /** A term's ordinal, or 0. The scratch slice may be overwritten. */

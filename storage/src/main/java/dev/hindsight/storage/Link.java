@@ -1,92 +1,113 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Tables.Ints;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Translates between a layer's ordinals and the ids of a {@link Numbering}. The link of a growing
  * delta is extended by one thread; readers may see some of the newer terms, which none of their
- * rows use.
+ * rows use. Whoever makes a link is its one holder, and its tables last until the last lets go.
  */
 final class Link {
-  private static final int SLOTS_PER_FILTER_WORD = 8;
+  private static final int SLOTS_PER_FILTER_WORD = 4;
 
-  /** The number of terms in all lower layers. */
+  /** The number of terms in all earlier layers. */
   final int base;
 
   private final int capacity;
+  private final Tables tables = new Tables();
+  private final AtomicInteger holders = new AtomicInteger(1);
 
   /** By ordinal. Empty when the base is 0, because ids are then ordinals. */
-  private final int[] ids;
+  private final Ints ids;
 
-  /** The ordinals of terms that lower layers have too, hashed by id. */
-  private final int[] shared;
+  /** The ordinals of terms that earlier layers have too, hashed by id. */
+  private Ints shared;
 
   /** A bit for each such id, modulo the length. It is small enough to stay in the cache. */
-  private final long[] filter;
+  private Ints filter;
 
   private int linked;
 
-  private Link(int base, int capacity, int[] ids, int termCount) {
+  private Link(int base, int capacity) {
     this.base = base;
     this.capacity = capacity;
-    this.ids = ids;
-    int most = base == 0 ? 0 : capacity - termCount;
-    for (int ordinal = 1; base != 0 && ordinal <= termCount; ordinal++) {
-      most += ids[ordinal] <= base ? 1 : 0;
-    }
-    shared = new int[2 * Integer.highestOneBit(most + most / 2 + 1)];
-    filter = new long[Math.max(1, shared.length / SLOTS_PER_FILTER_WORD)];
-    index(termCount);
+    ids = tables.ints(base == 0 ? 0 : capacity + 1);
+    shared = tables.ints(1);
+    filter = shared;
   }
 
   /**
    * @param capacity the most terms that the layer will ever have
    */
   static Link of(Numbering below, Layer layer, int capacity) {
-    int base = below.idCount();
-    int[] ids = new int[base == 0 ? 0 : capacity + 1];
-    if (base != 0) {
-      resolve(below, layer, 0, ids);
+    Link link = new Link(below.idCount(), capacity);
+    try {
+      if (link.base != 0) {
+        link.resolve(below, layer);
+        link.beginIndex(layer.termCount());
+      }
+      return link;
+    } catch (RuntimeException | Error failure) {
+      link.release();
+      throw failure;
     }
-    return new Link(base, capacity, ids, layer.termCount());
   }
 
-  /** Merges the dictionaries. Linking one by one would look each term up in all earlier ones. */
+  /**
+   * Links segments that follow some layer, by merging their dictionaries. One by one, each term
+   * would be looked up in all earlier ones.
+   */
   static List<Link> ofRun(Numbering below, List<Segment> segments) {
-    int[][] ids = new int[segments.size()][];
-    int[] bases = new int[segments.size() + 1];
-    bases[0] = below.idCount();
-    for (int i = 0; i < ids.length; i++) {
-      ids[i] = new int[segments.get(i).termCount() + 1];
-      bases[i + 1] = Math.addExact(bases[i], segments.get(i).termCount());
-    }
-    Slice scratch = new Slice();
-    int id = 0;
-    for (TermUnion union = new TermUnion(segments); union.advance(); ) {
-      if (union.isNew) {
-        int known = below.find(union.term.array(), 0, union.term.length(), scratch);
-        id = known != 0 ? known : bases[union.segment] + union.ordinal;
+    List<Link> links = new ArrayList<>();
+    try {
+      int base = below.idCount();
+      for (Segment segment : segments) {
+        links.add(new Link(base, segment.termCount()));
+        base = Math.addExact(base, segment.termCount());
       }
-      ids[union.segment][union.ordinal] = id;
+      Slice scratch = new Slice();
+      int id = 0;
+      for (TermUnion union = new TermUnion(segments); union.advance(); ) {
+        Link link = links.get(union.segment);
+        if (union.isNew) {
+          int known = below.find(union.term.array(), 0, union.term.length(), scratch);
+          id = known != 0 ? known : link.base + union.ordinal;
+        }
+        link.ids.set(union.ordinal, id);
+      }
+      links.forEach(link -> link.beginIndex(link.capacity));
+      return links;
+    } catch (RuntimeException | Error failure) {
+      links.forEach(Link::release);
+      throw failure;
     }
-    return IntStream.range(0, ids.length)
-        .mapToObj(i -> new Link(bases[i], ids[i].length - 1, ids[i], ids[i].length - 1))
-        .toList();
+  }
+
+  void retain() {
+    holders.incrementAndGet();
+  }
+
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      tables.close();
+    }
   }
 
   /** Takes in the terms that a delta has gained. */
   void extend(Numbering below, Layer layer) {
     if (base != 0) {
-      resolve(below, layer, linked, ids);
+      resolve(below, layer);
       index(layer.termCount());
     }
   }
 
   int id(int ordinal) {
-    return base == 0 ? ordinal : ids[ordinal];
+    return base == 0 ? ordinal : ids.get(ordinal);
   }
 
   /** The ordinal of a term. If the layer lacks it, 0, or for a delta one that no row uses. */
@@ -97,9 +118,9 @@ final class Link {
     if (!mayHave(id)) {
       return 0;
     }
-    for (int bucket = firstBucket(id); ; bucket = (bucket + 1) & (shared.length - 1)) {
-      int ordinal = shared[bucket];
-      if (ordinal == 0 || ids[ordinal] == id) {
+    for (int bucket = firstBucket(id); ; bucket = nextBucket(bucket)) {
+      int ordinal = shared.get(bucket);
+      if (ordinal == 0 || ids.get(ordinal) == id) {
         return ordinal;
       }
     }
@@ -107,47 +128,62 @@ final class Link {
 
   /** False only if the layer lacks the term. */
   boolean mayHave(int id) {
-    return id > base || (filter[filterWord(id)] & (1L << id)) != 0;
+    return id > base || (filter.get(filterWord(id)) & (1 << id)) != 0;
   }
 
   /** Turns part of a column of ordinals into ids. */
   void translate(int @Nullable [] column, int from, int to) {
     if (column != null && base != 0) {
       for (int i = from; i < to; i++) {
-        column[i] = ids[column[i]];
+        column[i] = ids.get(column[i]);
       }
     }
   }
 
-  private static void resolve(Numbering below, Layer layer, int done, int[] ids) {
+  private void resolve(Numbering below, Layer layer) {
     Slice term = new Slice();
     Slice scratch = new Slice();
-    for (int ordinal = done + 1; ordinal <= layer.termCount(); ordinal++) {
+    for (int ordinal = linked + 1; ordinal <= layer.termCount(); ordinal++) {
       layer.read(ordinal, term);
       int id = below.find(term.array(), term.offset(), term.length(), scratch);
-      ids[ordinal] = id == 0 ? Math.addExact(below.idCount(), ordinal) : id;
+      ids.set(ordinal, id == 0 ? Math.addExact(base, ordinal) : id);
     }
   }
 
+  private void beginIndex(int termCount) {
+    int most = capacity - termCount;
+    for (int ordinal = 1; ordinal <= termCount; ordinal++) {
+      most += ids.get(ordinal) <= base ? 1 : 0;
+    }
+    shared = tables.ints(Math.addExact(most, most / 2 + 1));
+    filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
+    index(termCount);
+  }
+
   private void index(int termCount) {
-    for (; base != 0 && linked < termCount; linked++) {
-      int id = ids[linked + 1];
+    for (; linked < termCount; linked++) {
+      int id = ids.get(linked + 1);
       if (id <= base) {
         int bucket = firstBucket(id);
-        while (shared[bucket] != 0) {
-          bucket = (bucket + 1) & (shared.length - 1);
+        while (shared.get(bucket) != 0) {
+          bucket = nextBucket(bucket);
         }
-        shared[bucket] = linked + 1;
-        filter[filterWord(id)] |= 1L << id;
+        shared.set(bucket, linked + 1);
+        filter.set(filterWord(id), filter.get(filterWord(id)) | 1 << id);
       }
     }
   }
 
   private int filterWord(int id) {
-    return (id / Long.SIZE) & (filter.length - 1);
+    return (id / Integer.SIZE) & (filter.length - 1);
   }
 
   private int firstBucket(int id) {
-    return (int) ((id * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE) & (shared.length - 1);
+    return (int)
+        ((((id * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE) * shared.length) >>> Integer.SIZE);
+  }
+
+  private int nextBucket(int bucket) {
+    return bucket + 1 == shared.length ? 0 : bucket + 1;
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,17 +25,17 @@ final class Merge implements SegmentWriter.Content {
   private final class Source {
     final Segment segment;
     final int level;
-    final int[] merged;
+    final Ints merged;
     final SegmentRows rows;
 
     final BitSet clearedGraphs = new BitSet();
     long predicateAndKey;
     long valueAndGraph;
 
-    Source(int level) {
+    Source(int level, Tables tables) {
       this.level = level;
       segment = (Segment) stack.layers[level];
-      merged = new int[segment.termCount() + 1];
+      merged = tables.ints(segment.termCount() + 1);
       rows = segment.rows();
       for (int graph : segment.graphOrdinals) {
         clearedGraphs.set(graph, stack.clears(level + 1, to, stack.links[level].id(graph)));
@@ -44,7 +45,7 @@ final class Merge implements SegmentWriter.Content {
     boolean nextRow(boolean backward) {
       while (rows.advance()) {
         if (!clearedGraphs.get(rows.graph)
-            && (droppedSubjects.isEmpty() || !droppedSubjects.get(merged[rows.subject]))) {
+            && (droppedSubjects.isEmpty() || !droppedSubjects.get(merged.get(rows.subject)))) {
           predicateAndKey = pair(rows.predicate, backward ? rows.object : rows.subject);
           valueAndGraph = pair(backward ? rows.subject : rows.object, rows.graph);
           return true;
@@ -54,7 +55,7 @@ final class Merge implements SegmentWriter.Content {
     }
 
     private long pair(int first, int second) {
-      return (long) merged[first] << Integer.SIZE | merged[second];
+      return (long) merged.get(first) << Integer.SIZE | merged.get(second);
     }
   }
 
@@ -68,7 +69,7 @@ final class Merge implements SegmentWriter.Content {
   private final List<Segment.Graph> graphs = new ArrayList<>();
 
   /** Final ordinals, by ordinal in the union of the dictionaries. */
-  private final int[] ordinals;
+  private final Ints ordinals;
 
   /** The graphs that are kept, by ordinal in the union. */
   private final int[] unionGraphs;
@@ -81,34 +82,34 @@ final class Merge implements SegmentWriter.Content {
    * @param subjects which subjects to keep, by hash; only a merge of all layers may drop some
    * @param checkCancelled throws to abandon the merge
    */
-  Merge(Stack stack, int from, int to, LongPredicate subjects, Runnable checkCancelled)
+  Merge(
+      Stack stack, int from, int to, LongPredicate subjects, Tables tables, Runnable checkCancelled)
       throws IOException {
     this.stack = stack;
     this.from = from;
     this.to = to;
     this.checkCancelled = checkCancelled;
-    sources = IntStream.range(from, to).mapToObj(Source::new).toList();
+    sources = IntStream.range(from, to).mapToObj(level -> new Source(level, tables)).toList();
     unite(subjects);
     int[] allGraphs =
         sources.stream()
-            .flatMapToInt(
-                it -> Arrays.stream(it.segment.graphOrdinals).map(graph -> it.merged[graph]))
+            .flatMapToInt(it -> Arrays.stream(it.segment.graphOrdinals).map(it.merged::get))
             .sorted()
             .distinct()
             .toArray();
     long[] graphRows = markUsedTerms(allGraphs);
     BitSet cleared = neededClears();
     usedTerms.or(cleared);
-    ordinals = new int[unionSize + 1];
+    ordinals = tables.ints(unionSize + 1);
     int count = 0;
     for (int term = usedTerms.nextSetBit(0); term >= 0; term = usedTerms.nextSetBit(term + 1)) {
-      ordinals[term] = ++count;
+      ordinals.set(term, ++count);
     }
     int kept = 0;
     for (int i = 0; i < allGraphs.length; i++) {
       int graph = allGraphs[i];
       if (graphRows[i] > 0 || cleared.get(graph)) {
-        graphs.add(new Segment.Graph(ordinals[graph], graphRows[i], cleared.get(graph)));
+        graphs.add(new Segment.Graph(ordinals.get(graph), graphRows[i], cleared.get(graph)));
         allGraphs[kept++] = graph;
       }
     }
@@ -123,7 +124,7 @@ final class Merge implements SegmentWriter.Content {
           droppedSubjects.set(unionSize);
         }
       }
-      sources.get(union.segment).merged[union.ordinal] = unionSize;
+      sources.get(union.segment).merged.set(union.ordinal, unionSize);
     }
   }
 
@@ -159,7 +160,7 @@ final class Merge implements SegmentWriter.Content {
       for (Segment.Graph graph : source.segment.graphs) {
         if (graph.cleared()
             && stack.mayHaveRowsBelow(from, stack.links[source.level].id(graph.ordinal()))) {
-          cleared.set(source.merged[graph.ordinal()]);
+          cleared.set(source.merged.get(graph.ordinal()));
         }
       }
     }
@@ -174,7 +175,7 @@ final class Merge implements SegmentWriter.Content {
   @Override
   public void writeTerms(Dictionary.Writer terms) throws IOException {
     for (TermUnion union = union(); union.advance(); step()) {
-      if (union.isNew && usedTerms.get(sources.get(union.segment).merged[union.ordinal])) {
+      if (union.isNew && usedTerms.get(sources.get(union.segment).merged.get(union.ordinal))) {
         terms.add(union.term, union.term.hash());
       }
     }
@@ -195,7 +196,9 @@ final class Merge implements SegmentWriter.Content {
 
   /** Spares a cache miss for each row when no term was left out. */
   private int ordinal(long unionOrdinal) {
-    return ordinals[unionSize] == unionSize ? (int) unionOrdinal : ordinals[(int) unionOrdinal];
+    return ordinals.get(unionSize) == unionSize
+        ? (int) unionOrdinal
+        : ordinals.get((int) unionOrdinal);
   }
 
   /** Visits the rows that survive, in order. */

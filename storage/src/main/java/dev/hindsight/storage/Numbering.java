@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each term of some layers one id: its ordinal in the first layer that has it, plus the
  * number of terms in the layers before that. The order is not that of the layers' rows, and a layer
- * may be here before its rows count. Immutable.
+ * may be here before its rows count. Immutable. Its segments and links last for as long as someone
+ * holds them.
  */
 final class Numbering {
   static final Numbering EMPTY = new Numbering(new Layer[0], new Link[0]);
@@ -31,23 +32,43 @@ final class Numbering {
 
   /**
    * A numbering of other layers, which keeps the links of those that it starts with too. It takes
-   * time in proportion to the terms of the rest.
+   * time in proportion to the terms of the rest. The caller must release it.
    */
   Numbering rebuilt(List<Layer> wanted) {
     Numbering next = resized(sharedLayers(wanted));
-    while (next.layers.length < wanted.size()) {
-      List<Layer> rest = wanted.subList(next.layers.length, wanted.size());
-      List<Segment> run =
-          rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
-      List<Link> added =
-          run.size() < 2 || next.layers.length == 0
-              ? List.of(Link.of(next, rest.getFirst(), rest.getFirst().termCount()))
-              : Link.ofRun(next, run);
-      for (int i = 0; i < added.size(); i++) {
-        next = next.plus(rest.get(i), added.get(i));
+    next.retain();
+    try {
+      while (next.layers.length < wanted.size()) {
+        for (Link link : next.linkSome(wanted.subList(next.layers.length, wanted.size()))) {
+          Layer layer = wanted.get(next.layers.length);
+          layer.retain();
+          next = next.plus(layer, link);
+        }
       }
+      return next;
+    } catch (RuntimeException | Error failure) {
+      next.release();
+      throw failure;
     }
-    return next;
+  }
+
+  /** Links the first of some further layers, or the first few. */
+  private List<Link> linkSome(List<Layer> rest) {
+    List<Segment> run =
+        rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
+    return run.size() < 2 || idCount() == 0
+        ? List.of(Link.of(this, rest.getFirst(), rest.getFirst().termCount()))
+        : Link.ofRun(this, run);
+  }
+
+  void retain() {
+    Arrays.stream(layers).forEach(Layer::retain);
+    Arrays.stream(links).forEach(Link::retain);
+  }
+
+  void release() {
+    Arrays.stream(layers).forEach(Layer::release);
+    Arrays.stream(links).forEach(Link::release);
   }
 
   /** How many of the first layers are the very same, and so number their terms alike. */

@@ -12,7 +12,7 @@ import java.util.function.UnaryOperator;
  * change may link for minutes, and is made under {@link Timeline#renumbering} so that it does so
  * once.
  */
-final class Renumbering {
+final class Renumbering implements AutoCloseable {
   private final Timeline timeline;
   private final UnaryOperator<List<Layer>> numbered;
   private final UnaryOperator<List<Layer>> stacked;
@@ -74,18 +74,29 @@ final class Renumbering {
   private Stack draft(Stack sealed) {
     List<Layer> wanted = numbered.apply(sealed.terms.list());
     boolean ahead = draft.sharedLayers(wanted) > sealed.terms.sharedLayers(wanted);
-    draft = (ahead ? draft : sealed.terms).rebuilt(wanted);
+    Numbering next = (ahead ? draft : sealed.terms).rebuilt(wanted);
+    close();
+    draft = next;
     return Stack.of(draft, stacked.apply(sealed.list()));
   }
 
+  /** Makes the change, and closes this. */
   void publish() {
-    for (boolean done = false; !done; ) {
-      Generation current = timeline.hold(Long.MAX_VALUE);
-      try {
-        done = timeline.swap(current, current.restacked(draft(current.sealed)));
-      } finally {
-        current.release();
+    try (Renumbering _ = this) {
+      for (boolean done = false; !done; ) {
+        Generation current = timeline.hold(Long.MAX_VALUE);
+        try {
+          done = timeline.swap(current, current.restacked(draft(current.sealed)));
+        } finally {
+          current.release();
+        }
       }
     }
+  }
+
+  @Override
+  public void close() {
+    draft.release();
+    draft = Numbering.EMPTY;
   }
 }

@@ -88,11 +88,13 @@ final class Segment implements Layer {
     return directory.resolve(UUID.randomUUID() + SUFFIX);
   }
 
-  void retain() {
+  @Override
+  public void retain() {
     holders.incrementAndGet();
   }
 
-  void release() {
+  @Override
+  public void release() {
     if (holders.decrementAndGet() == 0) {
       // Freeing a copy stops every thread briefly, and the last holder may be an event loop.
       Background.THREADS.execute(file::close);

@@ -30,13 +30,15 @@ final class SegmentWriter {
   static Path write(Path directory, Content content) throws IOException {
     Outline outline = content.outline();
     Path path = Segment.newPath(directory);
-    try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER)) {
+    try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER);
+        Tables tables = new Tables()) {
       Encoder metadata = new Encoder();
       writeTerms(output, content, metadata);
       boolean tagged = outline.hasDeletions() || outline.graphs().size() > 1;
+      Tables.Ints keys = tables.ints(outline.termCount());
       boolean repeatsTriples = false;
       for (boolean backward : new boolean[] {false, true}) {
-        Adjacency.Writer rows = new Adjacency.Writer(output, tagged);
+        Adjacency.Writer rows = new Adjacency.Writer(output, tagged, keys);
         content.writeRows(backward, rows);
         rows.finish(metadata);
         repeatsTriples = rows.repeatsTriples();
@@ -63,8 +65,11 @@ final class SegmentWriter {
 
   private static void writeTerms(StoredFile.Output output, Content content, Encoder metadata)
       throws IOException {
-    Dictionary.Writer terms = new Dictionary.Writer(output, content.outline().termCount());
-    content.writeTerms(terms);
-    terms.finish(metadata);
+    try (Tables tables = new Tables()) {
+      Dictionary.Writer terms =
+          new Dictionary.Writer(output, content.outline().termCount(), tables);
+      content.writeTerms(terms);
+      terms.finish(metadata);
+    }
   }
 }

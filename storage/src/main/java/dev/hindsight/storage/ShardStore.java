@@ -30,8 +30,7 @@ public final class ShardStore implements AutoCloseable {
 
   private ShardStore(Path directory, long version, List<Segment> segments) {
 
-    timeline =
-        new Timeline(version, Stack.of(Numbering.EMPTY, List.of()).plus(List.copyOf(segments)));
+    timeline = new Timeline(version, segments);
     loads = new PreparedLoads(directory, timeline);
     durable = new DurableState(directory, timeline, segments);
     maintenance = new Maintenance(timeline, durable);

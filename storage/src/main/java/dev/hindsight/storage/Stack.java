@@ -2,10 +2,11 @@ package dev.hindsight.storage;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The layers whose rows count, oldest first, and a numbering that covers them. Immutable. */
 final class Stack {
+  static final Stack EMPTY = of(Numbering.EMPTY, List.of());
+
   final Numbering terms;
   final Layer[] layers;
   final Link[] links;
@@ -32,12 +33,6 @@ final class Stack {
     taller.layers[layers.length] = layer;
     taller.links[layers.length] = link;
     return taller;
-  }
-
-  /** Takes time in proportion to the terms of those that are not numbered yet. */
-  Stack plus(List<Layer> more) {
-    List<Layer> numbered = Stream.concat(terms.list().stream(), more.stream()).distinct().toList();
-    return of(terms.rebuilt(numbered), Stream.concat(list().stream(), more.stream()).toList());
   }
 
   List<Layer> list() {

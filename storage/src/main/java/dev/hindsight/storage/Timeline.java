@@ -40,8 +40,9 @@ final class Timeline {
   private boolean expiryScheduled;
   private volatile long applied;
 
-  Timeline(long version, Stack sealed) {
-    generations = new Generation[] {new Generation(version, sealed, new Delta(MIN_DELTA_ENTRIES))};
+  Timeline(long version, List<Segment> segments) {
+    generations =
+        new Generation[] {Generation.sealing(version, Stack.EMPTY, segments, MIN_DELTA_ENTRIES)};
     applied = version;
   }
 
@@ -137,10 +138,10 @@ final class Timeline {
 
   private void seal(long version, List<Layer> more, int room) {
     Generation current = current();
-    Stack sealed = current.at(Long.MAX_VALUE).plus(more);
+
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
-    Generation next = new Generation(version, sealed, new Delta(capacity));
+    Generation next = Generation.sealing(version, current.at(Long.MAX_VALUE), more, capacity);
     generations =
         Stream.concat(Stream.of(next), Arrays.stream(generations)).toArray(Generation[]::new);
     retiredNanos.addLast(System.nanoTime());

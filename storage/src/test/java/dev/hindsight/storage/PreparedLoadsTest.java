@@ -1,14 +1,21 @@
 package dev.hindsight.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +45,62 @@ class PreparedLoadsTest {
 
       assertEquals(new HashSet<>(Quads.range(0, 12_000)), Quads.all(store, 3));
     }
+  }
+
+  @Test
+  void aLoadThatIsAppliedWhileAMergeIsBeingSwappedInIsKept() throws IOException {
+    Path folder = Files.createDirectory(scratch.resolve("shard"));
+    Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
+    Segment old = Segment.open(file, false);
+    Segment merged = Segment.open(file, false);
+    Timeline timeline = new Timeline(1, List.of(old));
+    Change load = Quads.loading(scratch, Quads.range(50, 150));
+    PreparedLoads.Load prepared = new PreparedLoads(folder, timeline).take(load);
+    Renumbering swap = Renumbering.replacing(timeline, List.of(old), List.of(merged));
+    swap.draft();
+    Generation stale = timeline.hold(1);
+
+    timeline.apply(2, load, prepared);
+
+    assertFalse(timeline.swap(stale, stale.restacked(stale.sealed)));
+    swap.publish();
+    assertSame(merged, timeline.sealed().layers[0]);
+    try (ShardView view = timeline.hold(2).view(2)) {
+      assertEquals(new HashSet<>(Quads.range(0, 150)), Quads.all(view));
+    }
+    stale.release();
+    timeline.close();
+    old.release();
+    merged.release();
+  }
+
+  @Test
+  void loadsWhoseTablesLieOutsideTheHeapAreReadAndMerged() {
+    try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
+      for (int load = 0; load < 3; load++) {
+        List<Quad> quads =
+            IntStream.range(20_000 * load, 20_000 * load + 80_000)
+                .mapToObj(PreparedLoadsTest::withOwnTerm)
+                .toList();
+        store.apply(
+            load + 1,
+            Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 26, quads).files()));
+      }
+      try (ShardView unmerged = store.view(3)) {
+        store.flush();
+        store.awaitIdle();
+        Set<Quad> all =
+            IntStream.range(0, 120_000)
+                .mapToObj(PreparedLoadsTest::withOwnTerm)
+                .collect(Collectors.toSet());
+        assertEquals(all, Quads.all(unmerged));
+        assertEquals(all, Quads.all(store, 3));
+      }
+    }
+  }
+
+  private static Quad withOwnTerm(int number) {
+    return new Quad(Term.integer(number), Quads.GRAPH, Quads.GRAPH, Quads.GRAPH);
   }
 
   /** Of subjects that only the second load has. */

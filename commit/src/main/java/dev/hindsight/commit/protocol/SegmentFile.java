@@ -37,9 +37,9 @@ public record SegmentFile(long load, int number, long length, long checksum) {
   }
 
   /** Reads the chunk of any file that starts at an offset. It is short only at the end. */
-  public static byte[] readChunk(Path file, long offset) throws IOException {
+  public static byte[] readChunk(Path file, long offset, int mostBytes) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, CHUNK_BYTES)];
+      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, mostBytes)];
       new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
       return chunk;
     }

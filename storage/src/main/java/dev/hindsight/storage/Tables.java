@@ -1,0 +1,61 @@
+package dev.hindsight.storage;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes tables with a number for each term. Large ones lie outside the heap until this is closed,
+ * so that the heap that a shard needs does not grow with its loads. One thread makes them.
+ */
+final class Tables implements AutoCloseable {
+  private static final int MOST_IN_HEAP = 1 << 16;
+
+  /** An array of ints, at first all 0. */
+  static final class Ints {
+    final int length;
+    private final int @Nullable [] inHeap;
+    private final MemorySegment outside;
+
+    private Ints(int length, int @Nullable [] inHeap, MemorySegment outside) {
+      this.length = length;
+      this.inHeap = inHeap;
+      this.outside = outside;
+    }
+
+    int get(int index) {
+      return inHeap != null ? inHeap[index] : outside.getAtIndex(ValueLayout.JAVA_INT, index);
+    }
+
+    void set(int index, int value) {
+      if (inHeap != null) {
+        inHeap[index] = value;
+      } else {
+        outside.setAtIndex(ValueLayout.JAVA_INT, index, value);
+      }
+    }
+  }
+
+  private @Nullable Arena arena;
+
+  @SuppressWarnings("MustBeClosedChecker") // Closing this closes the arena.
+  Ints ints(int length) {
+    if (length <= MOST_IN_HEAP) {
+      return new Ints(length, new int[length], MemorySegment.NULL);
+    }
+    if (arena == null) {
+      arena = Arena.ofShared();
+    }
+    return new Ints(
+        length, null, NativeMemory.allocate((long) Integer.BYTES * length, arena).fill((byte) 0));
+  }
+
+  @Override
+  public void close() {
+    if (arena != null) {
+      // Freeing stops every thread briefly, and the caller may be an event loop.
+      Background.THREADS.execute(arena::close);
+    }
+  }
+}
