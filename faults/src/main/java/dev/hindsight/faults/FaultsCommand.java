@@ -166,10 +166,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--node-port=" + (port + 10),
                 "--loops=gateway=2",
                 "--loops=replica=1"));
-    // Nodes that are killed every minute never earn back the optimizing compiler's time.
-    for (String role : List.of("gateway", "replica", "ledger", "planner")) {
-      options.add("--java-options=" + role + "=-XX:TieredStopAtLevel=1 -Xms64m -Xmx1500m");
-    }
+
     if (nodes != 0) {
       options.add("--nodes=" + nodes);
     }

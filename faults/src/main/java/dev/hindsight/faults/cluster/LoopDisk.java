@@ -35,7 +35,6 @@ public final class LoopDisk {
     this.folder = folder;
     Programs.run("mkfs.ext4", "-q", "-m", "0", "-E", "lazy_journal_init=1", image, SIZE);
     mount();
-    Files.delete(folder.resolve("lost+found"));
   }
 
   private void mount() throws IOException, InterruptedException {
