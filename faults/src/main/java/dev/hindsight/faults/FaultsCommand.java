@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.inject.Fault;
 import dev.hindsight.faults.inject.Nemesis;
+import dev.hindsight.faults.load.Backups;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Workload;
 import dev.hindsight.faults.report.RunFiles;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Option;
     description =
         "Run a cluster under load and faults, and check what its clients saw against the promises.")
 public final class FaultsCommand implements Callable<Integer> {
+  /** Above the gateways' ports, and below the nodes'. */
+  private static final int RESTORED_PORT = 9;
+
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
 
@@ -138,7 +142,9 @@ public final class FaultsCommand implements Callable<Integer> {
   private List<Fault> kinds() {
     Map<String, Fault> possible = new LinkedHashMap<>();
     for (Fault kind : Fault.values()) {
-      if ((loopDisks || !kind.needsLoopDisks()) && (faketime != null || kind != Fault.CLOCK)) {
+      if ((loopDisks || !kind.needsLoopDisks())
+          && (faketime != null || kind != Fault.CLOCK)
+          && (nodes == 0 || !kind.needsOwnPlanners())) {
         possible.put(kind.label(), kind);
       }
     }
@@ -146,7 +152,7 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks and --faketime add more"
+          "'%s' is not one of %s; --loop-disks, --faketime and --nodes 0 add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
     }
@@ -198,12 +204,16 @@ public final class FaultsCommand implements Callable<Integer> {
         Thread.sleep(duration);
         return workload.finish(false, List.of());
       }
-      List<Episode> episodes =
-          new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration);
+      Backups backups = new Backups(workload, clock, cluster.folder().resolve("saved"));
+      List<Episode> episodes;
+      try (backups) {
+        backups.start();
+        episodes = new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration);
+      }
       if (episodes.stream().allMatch(episode -> episode.problems().isEmpty())) {
         Thread.sleep(settle);
       }
-      return workload.finish(true, episodes);
+      return workload.finish(true, episodes).with(backups.restoreLast(port + RESTORED_PORT));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.faults.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
@@ -46,6 +47,15 @@ final class Horizon {
             Promise.FRESH,
             query.version() >= before(query.start()),
             () -> read.view().describe() + " [" + query.describe() + "]" + after(query.start()));
+      }
+    }
+    for (Backup backup : history.backups()) {
+      Exchange command = backup.exchange();
+      if (command.succeeded()) {
+        verdict.expect(
+            Promise.BACKUP,
+            command.version() >= before(command.start()),
+            () -> backup.describe() + after(command.start()));
       }
     }
     Map<Long, Write> owners = new HashMap<>();

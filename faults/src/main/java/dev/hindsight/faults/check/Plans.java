@@ -14,7 +14,7 @@ import dev.hindsight.faults.history.View.Shape;
  */
 final class Plans {
   private static final long SETTLING_MICROS = 60_000_000;
-  private static final int MIN_SAMPLES = 40;
+  private static final int MIN_SAMPLES = 10;
 
   private Plans() {}
 

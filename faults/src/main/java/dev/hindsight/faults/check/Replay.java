@@ -2,6 +2,7 @@ package dev.hindsight.faults.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
@@ -54,16 +55,28 @@ final class Replay {
     this.verdict = verdict;
     history.writes().forEach(write -> add(write, receipts, horizon));
     for (Read read : history.reads()) {
-      Shape shape = read.view().shape();
-      boolean needsReceipts = shape == Shape.BALANCES || shape == Shape.CELL;
       Exchange query = read.exchange();
-      if (query.succeeded() && (receipts.complete() || !needsReceipts)) {
+      if (query.succeeded() && canJudge(read.view(), receipts)) {
         Supplier<String> source = () -> read.mode() + " query [" + query.describe() + "]";
         observations.add(
             new Observation(Promise.EXACT, query.version(), read.view(), read.answer(), source));
       }
     }
+    for (Backup backup : history.backups()) {
+      long version = backup.exchange().version();
+      for (Backup.Answer answer : backup.answers()) {
+        if (canJudge(answer.view(), receipts)) {
+          observations.add(
+              new Observation(
+                  Promise.BACKUP, version, answer.view(), answer.digest(), backup::describe));
+        }
+      }
+    }
     observations.sort(Comparator.comparingLong(Observation::version));
+  }
+
+  private static boolean canJudge(View view, Receipts receipts) {
+    return receipts.complete() || (view.shape() != Shape.BALANCES && view.shape() != Shape.CELL);
   }
 
   private void add(Write write, Receipts receipts, Horizon horizon) {

@@ -1,19 +1,24 @@
 package dev.hindsight.faults.check;
 
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.model.Forks;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Checks how requests failed, when they were allowed to, and that the cluster came back. */
 record Service(History history, Verdict verdict) {
   private static final long LATEST_ANSWER_MICROS = 15_000_000;
+  private static final long LATEST_REFUSAL_MICROS = 3_000_000;
   private static final long LONGEST_WRITE_GAP_MICROS = 10_000_000;
 
   void check() {
-    history.queries().forEach(query -> check(query, true));
+    history.reads().forEach(this::check);
     history.attempts().forEach(attempt -> check(attempt, false));
+    history.backups().forEach(this::check);
     for (Episode episode : history.episodes()) {
       verdict.expect(
           Promise.RECOVERS,
@@ -29,25 +34,66 @@ record Service(History history, Verdict verdict) {
     }
   }
 
+  private void check(Read read) {
+    Exchange query = read.exchange();
+    check(query, true);
+    if (!metHealthyGateway(query)) {
+      return;
+    }
+    Supplier<String> evidence = evidence(read.view().describe(), query);
+    if (query.overloaded()) {
+      verdict.expect(Promise.QUICK, query.micros() <= LATEST_REFUSAL_MICROS, evidence);
+    }
+    if (mustBeServed(query, Forks.storesNeeded(read.view(), history.stores()))) {
+      verdict.expect(Promise.AVAILABLE, query.succeeded() || query.overloaded(), evidence);
+    }
+  }
+
   private void check(Exchange exchange, boolean isQuery) {
-    List<Episode> during = history.episodes().stream().filter(e -> e.overlaps(exchange)).toList();
-    Supplier<String> evidence =
-        () ->
-            (isQuery ? "query [" : "write [")
-                + exchange.describe()
-                + "] during "
-                + during.stream().map(Episode::describe).toList();
+    Supplier<String> evidence = evidence(isQuery ? "query" : "write", exchange);
     if (!exchange.succeeded()) {
       verdict.expect(Promise.EXPLICIT, isExplicit(exchange, isQuery), evidence);
     }
-    if (history.faultsKnown()
-        && during.stream().noneMatch(episode -> episode.gateways().contains(exchange.gateway()))) {
+    if (metHealthyGateway(exchange)) {
       verdict.expect(Promise.PROMPT, exchange.micros() <= LATEST_ANSWER_MICROS, evidence);
-      if (isQuery && during.stream().noneMatch(Episode::outage)) {
-        verdict.expect(
-            Promise.AVAILABLE, exchange.succeeded() || exchange.status() == 429, evidence);
-      }
     }
+  }
+
+  private void check(Backup backup) {
+    Exchange command = backup.exchange();
+    if (!command.succeeded()) {
+      boolean excused =
+          !metHealthyGateway(command)
+              || !mustBeServed(command, history.stores())
+              || history.queries().anyMatch(query -> query.overloaded() && query.overlaps(command));
+      verdict.expect(
+          Promise.BACKUP,
+          excused && !command.code().equals(Exchange.MALFORMED),
+          evidence(backup.restored() ? "restore" : "backup", command));
+    }
+  }
+
+  private List<Episode> during(Exchange exchange) {
+    return history.episodes().stream().filter(episode -> episode.overlaps(exchange)).toList();
+  }
+
+  private boolean metHealthyGateway(Exchange exchange) {
+    return history.faultsKnown()
+        && during(exchange).stream().noneMatch(e -> e.gateways().contains(exchange.gateway()));
+  }
+
+  private boolean mustBeServed(Exchange exchange, List<String> stores) {
+    return during(exchange).stream()
+        .allMatch(episode -> !episode.outage() || episode.soundStores().containsAll(stores));
+  }
+
+  private Supplier<String> evidence(String what, Exchange exchange) {
+    return () ->
+        "%s [%s] during %s"
+            .formatted(
+                what,
+                exchange.describe(),
+                during(exchange).stream().map(Episode::describe).toList());
   }
 
   private boolean isExplicit(Exchange failure, boolean isQuery) {

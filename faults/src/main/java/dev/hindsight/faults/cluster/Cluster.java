@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +36,7 @@ public final class Cluster implements AutoCloseable {
   private final Links links = new Links();
   private final Map<String, LoopDisk> disks = new ConcurrentHashMap<>();
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final Map<String, ProcessHandle> startedHere = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /**
@@ -85,23 +85,13 @@ public final class Cluster implements AutoCloseable {
 
   private String command(Map<String, String> environment, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of(
-            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "dev.hindsight.cli.Main",
-            "cluster"));
+    List<String> command = new ArrayList<>(List.of("cluster"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", folder.toString()));
-    Map<String, String> all = new HashMap<>(environment);
-    all.put("CLASSPATH", System.getProperty("java.class.path"));
+    // A restart takes its time over each node that it names.
+    int steps = arguments[0].equals("restart") ? arguments.length - 1 : 1;
     try {
-      return Programs.run(all, command);
+      return Programs.hindsight(environment, Programs.LIMIT.multipliedBy(steps), command);
     } catch (IOException failure) {
       throw new IOException(
           "cluster " + arguments[0] + " failed: " + failure.getMessage(), failure);
@@ -127,21 +117,19 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts those of the nodes that are not running, all at once. */
   public void start(Collection<String> nodes) throws IOException, InterruptedException {
-    List<Callable<String>> starts = new ArrayList<>();
-    for (String node : nodes) {
-      if (!isRunning(node) && !closed) {
-        starts.add(() -> command(clockEnvironment(node), "start", node));
-      }
-    }
-    if (starts.isEmpty()) {
+    List<String> stopped = nodes.stream().filter(node -> !isRunning(node) && !closed).toList();
+    if (stopped.isEmpty()) {
       return;
     }
+    List<Callable<String>> starts = new ArrayList<>();
+    stopped.forEach(node -> starts.add(() -> command(clockEnvironment(node), "start", node)));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<String>> results = threads.invokeAll(starts);
       status();
       for (Future<String> result : results) {
         result.get();
       }
+      stopped.forEach(node -> startedHere.put(node, requireNonNull(processes.get(node))));
     } catch (ExecutionException failure) {
       throw new IOException(requireNonNull(failure.getCause()).getMessage(), failure);
     }
@@ -190,10 +178,19 @@ public final class Cluster implements AutoCloseable {
     return folder.resolve(node + ".clock");
   }
 
+  /** A node that {@code cluster replace} or {@code restart} started keeps the true time. */
+  public boolean canSetClock(String node) {
+    return Objects.equals(startedHere.get(node), processes.get(node));
+  }
+
   /** Sets how far a node's wall clock is from the true time. */
   public void setClock(String node, long offsetSeconds) throws IOException {
     Path draft = Files.writeString(folder.resolve("clock"), "%+d\n".formatted(offsetSeconds));
     Files.move(draft, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public Path folder() {
+    return folder;
   }
 
   public Links links() {
@@ -219,7 +216,7 @@ public final class Cluster implements AutoCloseable {
       Programs.run("rm", "-rf", files(node).path(), backup(node).path(), clockFile(node));
       Files.deleteIfExists(folder.resolve(node + ".img"));
     }
-    Programs.run("rm", "-rf", folder.resolve("replaced"));
+    Programs.run("rm", "-rf", folder.resolve("replaced"), folder.resolve("saved"));
   }
 
   @Override

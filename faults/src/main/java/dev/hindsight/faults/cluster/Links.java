@@ -32,11 +32,32 @@ public final class Links implements AutoCloseable {
   private static final int CHUNK_BYTES = 32 << 10;
   private static final int MAX_WAITING_CHUNKS = 512;
   private static final int RETRANSMIT_MILLIS = 200;
-  private static final int LOSSES_PER_RESET = 20;
 
-  /** What happens to the bytes from one node to another, whichever of the two connected. */
+  /**
+   * What happens to the bytes from one node to another, whichever of the two connected.
+   *
+   * @param stalls the share of packets that arrive only when they are sent again
+   * @param resets the share of packets that are lost for good, with their connection
+   */
   public record Rule(
-      BiPredicate<String, String> applies, boolean blocked, int delayMillis, double loss) {}
+      BiPredicate<String, String> applies,
+      boolean blocked,
+      int delayMillis,
+      double stalls,
+      double resets) {
+    public static Rule block(BiPredicate<String, String> applies) {
+      return new Rule(applies, true, 0, 0, 0);
+    }
+
+    /** By this much, and up to half as much again. */
+    public static Rule delay(BiPredicate<String, String> applies, int millis) {
+      return new Rule(applies, false, millis, 0, 0);
+    }
+
+    public static Rule lose(BiPredicate<String, String> applies, double stalls, double resets) {
+      return new Rule(applies, false, 0, stalls, resets);
+    }
+  }
 
   private record Chunk(long dueNanos, byte[] bytes) {}
 
@@ -145,11 +166,11 @@ public final class Links implements AutoCloseable {
     long millis = 0;
     for (Rule rule : matching(from, to).toList()) {
       millis += rule.delayMillis() + random.nextInt(rule.delayMillis() / 2 + 1);
-      if (random.nextDouble() < rule.loss()) {
+      if (random.nextDouble() < rule.stalls()) {
         millis += RETRANSMIT_MILLIS;
-        if (random.nextInt(LOSSES_PER_RESET) == 0) {
-          connection.close();
-        }
+      }
+      if (random.nextDouble() < rule.resets()) {
+        connection.close();
       }
     }
     return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);

@@ -27,6 +27,17 @@ public record NodeFolder(Path path) {
     Programs.run("cp", "-a", other.path.resolve("."), path);
   }
 
+  /** Cuts every file down to its first tenth. */
+  public void keepATenth() throws IOException {
+    try (Stream<Path> all = Files.walk(path)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+          open.setLength(open.length() / 10);
+        }
+      }
+    }
+  }
+
   /** A file's name without its numbers. Each kind is as likely to be hit, however few it has. */
   private static String kind(Path file) {
     return String.valueOf(file.getFileName()).replaceAll("[0-9a-f-]{8,}|[0-9]", "");

@@ -3,23 +3,52 @@ package dev.hindsight.faults.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Runs other programs to their end. */
-final class Programs {
-  private static final long LIMIT_SECONDS = 180;
+public final class Programs {
+  static final Duration LIMIT = Duration.ofMinutes(3);
 
   private Programs() {}
 
-  static String run(Object... command) throws IOException, InterruptedException {
-    return run(Map.of(), Stream.of(command).map(Object::toString).toList());
+  /** Runs {@code hindsight} with these arguments. */
+  public static String hindsight(Object... arguments) throws IOException, InterruptedException {
+    return hindsight(Map.of(), LIMIT, texts(arguments));
+  }
+
+  static String hindsight(Map<String, String> environment, Duration limit, List<String> arguments)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "dev.hindsight.cli.Main"));
+    command.addAll(arguments);
+    Map<String, String> all = new HashMap<>(environment);
+    all.put("CLASSPATH", System.getProperty("java.class.path"));
+    return run(all, limit, command);
+  }
+
+  public static String run(Object... command) throws IOException, InterruptedException {
+    return run(Map.of(), LIMIT, texts(command));
+  }
+
+  private static List<String> texts(Object... words) {
+    return Stream.of(words).map(Object::toString).toList();
   }
 
   /** Gives what the program printed, and fails with it if the status is not 0. */
-  static String run(Map<String, String> environment, List<String> command)
+  private static String run(Map<String, String> environment, Duration limit, List<String> command)
       throws IOException, InterruptedException {
     Path output = Files.createTempFile("hindsight-faults-", ".out");
     ProcessBuilder builder =
@@ -28,11 +57,11 @@ final class Programs {
     try {
       Process process = builder.start();
       try {
-        boolean ended = process.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
+        boolean ended = process.waitFor(limit);
         String text = Files.readString(output).strip();
         if (!ended || process.exitValue() != 0) {
           throw new IOException(
-              ended ? text : "a command did not end in " + LIMIT_SECONDS + " s. " + text);
+              ended ? text : "a command did not end in " + limit.toSeconds() + " s. " + text);
         }
         return text;
       } finally {

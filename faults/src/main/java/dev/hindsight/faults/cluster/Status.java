@@ -3,7 +3,9 @@ package dev.hindsight.faults.cluster;
 import java.net.URI;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The output of {@code cluster status --json}. */
@@ -42,9 +44,20 @@ public record Status(List<URI> gateways, List<Node> nodes) {
     return names(node -> node.shards().contains(shard));
   }
 
+  public Set<String> stores() {
+    return shards().stream().map(Shard::store).collect(Collectors.toSet());
+  }
+
   /** Whether the ledger and every shard keep a majority without these nodes. */
   public boolean canSpare(Collection<String> failed) {
-    return Stream.concat(Stream.of(withRole("ledger")), shards().stream().map(this::voters))
+    return stores().stream().allMatch(store -> canSpare(store, failed));
+  }
+
+  /** The same for the ledger and the shards of one store. */
+  public boolean canSpare(String store, Collection<String> failed) {
+    return Stream.concat(
+            Stream.of(withRole("ledger")),
+            shards().stream().filter(shard -> shard.store().equals(store)).map(this::voters))
         .allMatch(group -> 2 * group.stream().filter(failed::contains).count() < group.size());
   }
 }

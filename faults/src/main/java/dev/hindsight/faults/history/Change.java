@@ -10,6 +10,9 @@ public sealed interface Change {
   /** Writes the labels and the opening balances. */
   record Setup() implements Change {}
 
+  /** Loads the forks, which never change. */
+  record LoadForks() implements Change {}
+
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}
 

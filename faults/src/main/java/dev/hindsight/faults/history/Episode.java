@@ -8,6 +8,7 @@ import java.util.Set;
  *
  * @param healed when the last fault was lifted
  * @param outage whether the promises allow queries on a healthy gateway to fail
+ * @param soundStores those that must be readable even so
  * @param gateways those that were themselves hit
  * @param problems what kept the cluster from recovering by itself
  */
@@ -17,6 +18,7 @@ public record Episode(
     long healed,
     long recovered,
     boolean outage,
+    Set<String> soundStores,
     Set<Integer> gateways,
     List<String> problems) {
 

@@ -38,6 +38,14 @@ public record Exchange(
     return status == 200;
   }
 
+  public boolean overloaded() {
+    return status == 429;
+  }
+
+  public boolean overlaps(Exchange other) {
+    return end >= other.start && start <= other.end;
+  }
+
   /** For a write: whether the client may conclude that this attempt did nothing. */
   public boolean refused() {
     return outcome.equals(NOT_APPLIED) || code.equals(NO_CONNECTION);

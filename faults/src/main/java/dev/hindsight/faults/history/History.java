@@ -14,10 +14,15 @@ public record History(
     List<String> stores,
     List<Read> reads,
     List<Write> writes,
+    List<Backup> backups,
     boolean faultsKnown,
     List<Episode> episodes,
     @Nullable List<String> receipts,
     long end) {
+
+  public History with(List<Backup> taken) {
+    return new History(stores, reads, writes, taken, faultsKnown, episodes, receipts, end);
+  }
 
   public Stream<Exchange> queries() {
     return reads.stream().map(Read::exchange);

@@ -12,4 +12,8 @@ public record Read(View view, Mode mode, Exchange exchange, String planSource, D
     UNCACHED,
     BASELINE
   }
+
+  public boolean learned() {
+    return planSource.equals("learned");
+  }
 }

@@ -17,7 +17,11 @@ public record View(Shape shape, long key) {
     /** Every account and counter. */
     BALANCES,
     /** One account, counter or group size. */
-    CELL
+    CELL,
+    /** The ends that both sides of a fork reach. Which side to follow first depends on the key. */
+    FORK,
+    /** The same in other words, asked about once a second. */
+    RARE_FORK
   }
 
   public static final View SCAN = new View(Shape.SCAN, 0);

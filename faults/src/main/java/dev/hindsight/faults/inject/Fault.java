@@ -29,15 +29,40 @@ public enum Fault {
   CRASH_ALL,
   POWER_CUT,
   SURGE,
-  LAYOUT;
+  LAYOUT,
+  FLOOD,
+  MISLEADING,
+  SAMPLES_DELAYED,
+  SAMPLES_LOST,
+  SAMPLES_CUT,
+  SPLIT_SHARD,
+  MOVE_COPY,
+  READ_ONLY_COPY,
+  MIRROR,
+  UPSET_CHANGE,
+  ADD_STORE,
+  ADD_GATEWAY,
+  REPLACE,
+  REPLACE_LEDGER,
+  DRAIN,
+  REBALANCE,
+  ROLLING_RESTART;
+
+  /** They spoil the planners' links, which must carry nothing else. */
+  public boolean needsOwnPlanners() {
+    return this == SAMPLES_DELAYED || this == SAMPLES_LOST || this == SAMPLES_CUT;
+  }
 
   public boolean needsLoopDisks() {
     return this == FULL_DISK || this == SLOW_DISK || this == POWER_CUT;
   }
 
-  /** These wait for a healthy cluster midway, or take too long to be joined with others. */
+  /**
+   * These, and all from the surge on, wait for a healthy cluster midway, or take too long to be
+   * joined with others.
+   */
   boolean runsAlone() {
-    return this == LATE_COMMIT || this == LAYOUT || this == LONG_PAUSE || this == SURGE;
+    return this == LATE_COMMIT || this == LONG_PAUSE || compareTo(SURGE) >= 0;
   }
 
   public String label() {

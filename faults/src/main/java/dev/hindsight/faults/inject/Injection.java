@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -21,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,6 +40,7 @@ final class Injection {
   private final Consumer<String> log;
   private final Set<String> victims = new TreeSet<>();
   private final Set<String> lostData = new TreeSet<>();
+  private final Set<String> restartedInTurn = new TreeSet<>();
   private final Deque<Cure> cures = new ArrayDeque<>();
   private boolean outage;
 
@@ -88,21 +88,24 @@ final class Injection {
         Thread.sleep(Duration.ofSeconds(fault == Fault.PAUSE ? 2 : 90));
         cluster.pause(node, false);
       }
-      case PARTITION -> impose(new Rule(touching(hit(fault, victim())), true, 0, 0));
-      case DELAY ->
-          impose(new Rule(touching(hit(fault, victim())), false, random.nextInt(20, 300), 0));
-      case LOSS -> impose(new Rule(touching(hit(fault, victim())), false, 0, 0.1));
+      case PARTITION -> impose(Rule.block(touching(hit(fault, victim()))));
+      case DELAY -> impose(Rule.delay(touching(hit(fault, victim())), random.nextInt(20, 300)));
+      case LOSS -> impose(Rule.lose(touching(hit(fault, victim())), 0.1, 0.005));
       case ONE_WAY -> {
         boolean mute = random.nextBoolean();
         String node = victim();
         hit(fault, List.of(node), mute ? " unheard" : " deaf");
-        impose(new Rule((from, to) -> node.equals(mute ? from : to), true, 0, 0));
+        impose(Rule.block((from, to) -> node.equals(mute ? from : to)));
       }
       case SPLIT -> split();
       case CLOCK -> {
         String node = victim();
         long jump = any(CLOCK_JUMP_SECONDS) * (random.nextBoolean() ? 1 : -1);
         hit(fault, List.of(node), " by " + jump + " s");
+        if (!cluster.canSetClock(node)) {
+          cluster.kill(List.of(node));
+          cluster.start(List.of(node));
+        }
         cluster.setClock(node, jump);
         cures.add(() -> cluster.setClock(node, 0));
       }
@@ -128,8 +131,49 @@ final class Injection {
         log.accept(fault.label());
         workload.surge();
       }
-      case LAYOUT -> new LayoutChanges(cluster, status, random, log).run(victims);
+      case FLOOD -> {
+        log.accept(fault.label());
+        workload.flood();
+      }
+      case MISLEADING, SAMPLES_DELAYED, SAMPLES_LOST, SAMPLES_CUT ->
+          cures.add(learning().mislead(fault)::run);
+      case LAYOUT -> copies().any();
+      case SPLIT_SHARD -> copies().split();
+      case MOVE_COPY -> copies().move();
+      case READ_ONLY_COPY -> copies().addReadOnly();
+      case MIRROR -> copies().mirror();
+      case UPSET_CHANGE -> copies().upset();
+      case ADD_STORE -> nodes().addStore();
+      case ADD_GATEWAY -> nodes().addGateway();
+      case REPLACE -> operator().replace(victim());
+      case REPLACE_LEDGER -> operator().replace(any(status.withRole("ledger")));
+      case DRAIN -> nodes().drain();
+      case REBALANCE -> nodes().rebalance();
+      case ROLLING_RESTART -> throw new IllegalArgumentException("it takes two episodes");
     }
+  }
+
+  LearningFaults learning() {
+    return new LearningFaults(operator(), workload, status, random);
+  }
+
+  private Operator operator() {
+    return new Operator(cluster, log, victims);
+  }
+
+  private CopyChanges copies() {
+    return new CopyChanges(operator(), status, random);
+  }
+
+  private NodeChanges nodes() {
+    return new NodeChanges(operator(), workload, status, random);
+  }
+
+  /** Restarts some nodes in turn. No two are down at once, so they do not add up to an outage. */
+  void restartInTurn(Predicate<String> chosen) throws IOException, InterruptedException {
+    List<String> nodes = status.names().stream().filter(chosen).toList();
+    restartedInTurn.addAll(nodes);
+    operator().run(Stream.concat(Stream.of("restart"), nodes.stream()).toArray(String[]::new));
   }
 
   void heal() throws IOException, InterruptedException {
@@ -139,12 +183,20 @@ final class Injection {
   }
 
   boolean outage() {
-    return outage || !status.canSpare(victims) || victims.containsAll(status.withRole("gateway"));
+    return !soundStores().equals(status.stores());
+  }
+
+  Set<String> soundStores() {
+    return outage || victims.containsAll(status.withRole("gateway"))
+        ? Set.of()
+        : status.stores().stream()
+            .filter(store -> status.canSpare(store, victims))
+            .collect(Collectors.toSet());
   }
 
   Set<Integer> gatewaysHit() {
     List<String> gateways = status.withRole("gateway");
-    return victims.stream()
+    return Stream.concat(victims.stream(), restartedInTurn.stream())
         .filter(gateways::contains)
         .map(gateways::indexOf)
         .collect(Collectors.toSet());
@@ -165,13 +217,10 @@ final class Injection {
     outage = true;
     log.accept(Fault.SPLIT.label() + " " + left + " from " + right);
     impose(
-        new Rule(
+        Rule.block(
             (from, to) ->
                 (left.contains(from) && right.contains(to))
-                    || (left.contains(to) && right.contains(from)),
-            true,
-            0,
-            0));
+                    || (left.contains(to) && right.contains(from))));
   }
 
   private void loseData(Fault fault) throws IOException, InterruptedException {
@@ -240,7 +289,7 @@ final class Injection {
    */
   private void lateCommit() throws IOException, InterruptedException {
     String gateway = hit(Fault.LATE_COMMIT, any(status.withRole("gateway")));
-    Rule slow = new Rule((from, _) -> from.equals(gateway), false, 150, 0);
+    Rule slow = Rule.delay((from, _) -> from.equals(gateway), 150);
     cluster.links().add(slow);
     workload.crowd(status.withRole("gateway").indexOf(gateway));
     cures.add(cluster.links().holdOpenConnections(gateway)::run);
@@ -297,12 +346,10 @@ final class Injection {
   }
 
   private <T> T any(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    return Choices.any(choices, random);
   }
 
   private <T> List<T> shuffled(List<T> choices) {
-    List<T> copy = new ArrayList<>(choices);
-    Collections.shuffle(copy, random);
-    return copy;
+    return Choices.shuffled(choices, random);
   }
 }

@@ -14,12 +14,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Runs episodes of faults one after another, and waits for the cluster to recover from each. */
 public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintStream progress) {
   private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final int MAX_COMPANIONS = 2;
+
+  private interface Script {
+    void run(Injection injection) throws IOException, InterruptedException;
+  }
 
   /**
    * Each kind leads an episode once, in an order that the seed gives, before any leads again. It
@@ -47,18 +52,47 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
       }
       // Once all nodes are down, no other fault has anything to hit.
       faults.sort(Comparator.comparing(kind -> kind == Fault.CRASH_ALL || kind == Fault.POWER_CUT));
-      episodes.add(episode(faults, random));
-      if (!episodes.getLast().problems().isEmpty()) {
-        break;
+      for (Script script : scripts(faults, random)) {
+        episodes.add(episode(script, random));
+        if (!episodes.getLast().problems().isEmpty()) {
+          return episodes;
+        }
       }
+
       Thread.sleep(random.nextInt(500, 2000));
     }
     return episodes;
   }
 
-  private Episode episode(List<Fault> faults, SplittableRandom random)
+  /**
+   * Some kinds take two episodes. A rolling restart leaves one gateway until last, so that there is
+   * always one to hold to account. Misleading is prepared apart from its long hold, in which
+   * nothing else may change.
+   */
+  private List<Script> scripts(List<Fault> faults, SplittableRandom random)
       throws IOException, InterruptedException {
-    List<String> names = new ArrayList<>();
+    if (faults.contains(Fault.ROLLING_RESTART)) {
+      String last = cluster.status().withRole("gateway").getLast();
+      return List.of(
+          injection -> injection.restartInTurn(node -> !node.equals(last)),
+          injection -> injection.restartInTurn(last::equals));
+    }
+    Script main =
+        injection -> {
+          for (Fault fault : faults) {
+            injection.inject(fault);
+            Thread.sleep(random.nextInt(1500));
+          }
+        };
+    Fault lead = faults.getFirst();
+    return lead == Fault.MISLEADING || lead.needsOwnPlanners()
+        ? List.of(injection -> injection.learning().prepare(lead), main)
+        : List.of(main);
+  }
+
+  private Episode episode(Script script, SplittableRandom random)
+      throws IOException, InterruptedException {
+    List<String> names = new CopyOnWriteArrayList<>();
     List<String> problems = new ArrayList<>();
     Consumer<String> log =
         name -> {
@@ -72,10 +106,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
     try {
       requireRunning(status);
       try {
-        for (Fault fault : faults) {
-          injection.inject(fault);
-          Thread.sleep(random.nextInt(1500));
-        }
+        script.run(injection);
         Thread.sleep(random.nextInt(4) == 0 ? random.nextInt(15_000) : random.nextInt(1000, 5000));
       } finally {
         healed = clock.micros();
@@ -94,6 +125,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
         healed,
         clock.micros(),
         injection.outage(),
+        injection.soundStores(),
         injection.gatewaysHit(),
         problems);
   }

@@ -22,7 +22,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,9 +33,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -51,20 +54,24 @@ public final class Gateways implements AutoCloseable {
 
   record Reply(Exchange exchange, String planSource) {}
 
-  private final List<URI> addresses;
+  private record Target(URI address, AtomicInteger inFlight) {}
+
+  /** By number. Those that were added follow the first ones, and stay when they are retired. */
+  private final List<Target> targets = new CopyOnWriteArrayList<>();
+
+  private volatile List<Integer> inUse = List.of();
   private final @Nullable String token;
   private final RunClock clock;
   private final HttpClient client;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final AtomicIntegerArray inFlight;
 
   public Gateways(
       List<URI> addresses, @Nullable String token, @Nullable Path authority, RunClock clock)
       throws IOException, GeneralSecurityException {
-    this.addresses = addresses;
+
     this.token = token;
     this.clock = clock;
-    inFlight = new AtomicIntegerArray(addresses.size());
+    addresses.forEach(this::add);
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -89,18 +96,37 @@ public final class Gateways implements AutoCloseable {
     return context;
   }
 
-  int count() {
-    return addresses.size();
+  /** Begins to use a gateway, and gives its number. */
+  public synchronized int add(URI address) {
+    targets.add(new Target(address, new AtomicInteger()));
+    inUse = Stream.concat(inUse.stream(), Stream.of(targets.size() - 1)).toList();
+    return inUse.getLast();
+  }
+
+  /** Sends it no more requests, as a load balancer would, and waits for those that it has. */
+  public synchronized void retire(int gateway) throws InterruptedException {
+    inUse = inUse.stream().filter(other -> other != gateway).toList();
+    do {
+      Thread.sleep(Duration.ofSeconds(1));
+    } while (targets.get(gateway).inFlight().get() > 0);
+  }
+
+  List<Integer> inUse() {
+    return inUse;
+  }
+
+  URI address(int gateway) {
+    return targets.get(gateway).address();
   }
 
   /** Any gateway, unless it has stopped answering and another has not. */
   int choose() {
-    int first = ThreadLocalRandom.current().nextInt(count());
-    return IntStream.range(first, first + count())
-        .map(index -> index % count())
-        .filter(gateway -> inFlight.get(gateway) < CROWDED_REQUESTS)
+    List<Integer> choices = new ArrayList<>(inUse);
+    Collections.shuffle(choices, ThreadLocalRandom.current());
+    return choices.stream()
+        .filter(gateway -> targets.get(gateway).inFlight().get() < CROWDED_REQUESTS)
         .findFirst()
-        .orElse(first);
+        .orElse(choices.getFirst());
   }
 
   /**
@@ -112,14 +138,14 @@ public final class Gateways implements AutoCloseable {
   Reply post(int gateway, String target, List<String> headers, String body, Lines lines)
       throws InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                addresses.get(gateway).resolve(target + "timeout=" + DEADLINE_SECONDS))
+        HttpRequest.newBuilder(address(gateway).resolve(target + "timeout=" + DEADLINE_SECONDS))
             .headers(headers.toArray(String[]::new))
             .POST(HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    inFlight.incrementAndGet(gateway);
+    AtomicInteger inFlight = targets.get(gateway).inFlight();
+    inFlight.incrementAndGet();
     long start = clock.micros();
     Future<Reply> reply = threads.submit(() -> exchange(request.build(), start, gateway, lines));
     try {
@@ -136,7 +162,7 @@ public final class Gateways implements AutoCloseable {
       return failed(start, gateway, code, String.valueOf(failure.getCause()));
     } finally {
       reply.cancel(true);
-      inFlight.decrementAndGet(gateway);
+      inFlight.decrementAndGet();
     }
   }
 

@@ -47,7 +47,7 @@ final class Recorder {
   }
 
   /** A scan is read slowly, so that faults land in the middle of it. */
-  Exchange read(int gateway, View view, Mode mode) throws InterruptedException {
+  Read read(int gateway, View view, Mode mode) throws InterruptedException {
     String target =
         switch (mode) {
           case DEFAULT -> "/sparql?";
@@ -72,16 +72,17 @@ final class Recorder {
                 Thread.sleep(Duration.ofSeconds(1));
               }
             });
-    reads.add(
-        new Read(view, mode, reply.exchange(), reply.planSource(), requireNonNull(answer.get())));
-    return reply.exchange();
+    Read read =
+        new Read(view, mode, reply.exchange(), reply.planSource(), requireNonNull(answer.get()));
+    reads.add(read);
+    return read;
   }
 
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
     long id = writeIds.incrementAndGet();
     String target =
         switch (change) {
-          case Change.Load _ -> "/load?";
+          case Change.Load _, Change.LoadForks _ -> "/load?";
           case Change.Unload _ -> "/load?delete=true&";
           default -> "/update?";
         };

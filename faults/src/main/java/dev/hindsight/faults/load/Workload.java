@@ -5,6 +5,7 @@ import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.history.View;
@@ -12,6 +13,7 @@ import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Requests;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -27,10 +29,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** The open-loop mix of reads and writes. */
 public final class Workload implements AutoCloseable {
@@ -40,6 +42,9 @@ public final class Workload implements AutoCloseable {
   private static final int KEPT_SMALL_RANGES = 100;
   private static final int MAX_OPEN_PER_STREAM = 400;
   private static final int SURGE_QUERIES = 600;
+  private static final int FLOOD_CLIENTS = 800;
+  private static final long FLOOD_MICROS = 15_000_000;
+  private static final View LARGEST = new View(Shape.PARTS, 0);
   private static final long GROUP_MICROS = 3_000_000;
   private static final long LAST_READ_MICROS = 60_000_000;
 
@@ -56,6 +61,7 @@ public final class Workload implements AutoCloseable {
   private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
   private final Queue<Range> loads = new LinkedBlockingQueue<>();
   private volatile long latestEntry = 1;
+  private volatile Forks.Side heavySide = Forks.Side.LEFT;
 
   public Workload(Gateways gateways, List<String> stores, RunClock clock, long seed) {
     this.gateways = gateways;
@@ -69,7 +75,9 @@ public final class Workload implements AutoCloseable {
   /** Writes the first data, and starts the streams of requests. */
   public void start(double readsPerSecond, double writesPerSecond)
       throws IOException, InterruptedException {
-    for (Change change : List.of(new Change.Setup(), new Change.Load(fresh(FIRST_ENTRIES)))) {
+    for (Change change :
+        List.of(
+            new Change.Setup(), new Change.LoadForks(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       Write write = recorder.write(0, change, Repeat.UNTIL_ACKNOWLEDGED);
       if (write.acknowledgement().isEmpty()) {
         throw new IOException(
@@ -80,6 +88,8 @@ public final class Workload implements AutoCloseable {
     stream(writesPerSecond, this::write);
     stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
     stream(0.25, this::bulk);
+    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random));
+    stream(1, random -> fork(Shape.RARE_FORK, random));
   }
 
   private void stream(double perSecond, Function<SplittableRandom, Callable<?>> next) {
@@ -128,6 +138,35 @@ public final class Workload implements AutoCloseable {
     Mode mode =
         random.nextBoolean() ? Mode.DEFAULT : random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
     return () -> recorder.read(gateways.choose(), view, mode);
+  }
+
+  private Callable<?> fork(Shape shape, SplittableRandom random) {
+    View view = new View(shape, Forks.key(heavySide, random));
+    Mode mode = random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
+    return () -> recorder.read(gateways.choose(), view, mode);
+  }
+
+  /** Turns to the forks whose hub is on that side. No count and no constant's weight shows it. */
+  public void askForks(Forks.Side heavy) {
+    heavySide = heavy;
+  }
+
+  /** Whether each gateway answers the first fork with a learned plan. */
+  public boolean hasLearnedForks() throws InterruptedException {
+    for (int gateway : gateways.inUse()) {
+      if (!recorder.read(gateway, new View(Shape.FORK, 0), Mode.UNCACHED).learned()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public Gateways gateways() {
+    return gateways;
+  }
+
+  public Requests requests() {
+    return requests;
   }
 
   private int group() {
@@ -185,9 +224,25 @@ public final class Workload implements AutoCloseable {
 
   /** Sends far more large queries at once than the cluster can serve, and waits for all. */
   public void surge() throws InterruptedException {
-    View largest = new View(Shape.PARTS, 0);
-    Callable<Exchange> query = () -> recorder.read(gateways.choose(), largest, Mode.UNCACHED);
-    threads.invokeAll(Collections.nCopies(SURGE_QUERIES, query));
+    threads.invokeAll(Collections.nCopies(SURGE_QUERIES, this::askMuch));
+  }
+
+  /** Has hundreds of clients send large queries, and go on soon after a refusal. */
+  public void flood() throws InterruptedException {
+    long end = clock.micros() + FLOOD_MICROS;
+    Callable<Boolean> client =
+        () -> {
+          while (clock.micros() < end) {
+            Thread.sleep(ThreadLocalRandom.current().nextInt(500));
+            askMuch();
+          }
+          return true;
+        };
+    threads.invokeAll(Collections.nCopies(FLOOD_CLIENTS, client));
+  }
+
+  private Read askMuch() throws InterruptedException {
+    return recorder.read(gateways.choose(), LARGEST, Mode.UNCACHED);
   }
 
   /**
@@ -203,11 +258,11 @@ public final class Workload implements AutoCloseable {
 
   /** Tries a wide write and a wide query on each gateway, and gives the first failure. */
   public Optional<Exchange> probe() throws InterruptedException {
-    for (int gateway = 0; gateway < gateways.count(); gateway++) {
+    for (int gateway : gateways.inUse()) {
       Change wide = new Change.Swap(fresh(12), Range.EMPTY);
       Exchange exchange = recorder.write(gateway, wide, Repeat.NEVER).attempts().getLast();
       if (exchange.succeeded()) {
-        exchange = recorder.read(gateway, new View(Shape.PARTS, 20), Mode.UNCACHED);
+        exchange = recorder.read(gateway, new View(Shape.PARTS, 20), Mode.UNCACHED).exchange();
       }
       if (!exchange.succeeded()) {
         return Optional.of(exchange);
@@ -223,15 +278,13 @@ public final class Workload implements AutoCloseable {
       stream.join();
     }
     threads.close();
-    Deque<View> unread = new ArrayDeque<>(List.of(View.SCAN, View.BALANCES));
-    IntStream.range(0, Entries.TOPICS).forEach(topic -> unread.add(new View(Shape.PARTS, topic)));
-    IntStream.range(0, Entries.SOURCES).forEach(key -> unread.add(new View(Shape.COUNT, key)));
+    Deque<View> unread = new ArrayDeque<>(Entries.everything());
     List<String> receipts = null;
     long giveUp = clock.micros() + LAST_READ_MICROS;
     for (int round = 0; receipts == null && clock.micros() < giveUp; round++) {
-      int gateway = round % gateways.count();
+      int gateway = gateways.inUse().get(round % gateways.inUse().size());
       while (!unread.isEmpty()
-          && recorder.read(gateway, unread.getFirst(), Mode.UNCACHED).succeeded()) {
+          && recorder.read(gateway, unread.getFirst(), Mode.UNCACHED).exchange().succeeded()) {
         unread.removeFirst();
       }
       // Last of all: a write that has no receipt by now is in none of the answers.
@@ -242,6 +295,7 @@ public final class Workload implements AutoCloseable {
         requests.stores(),
         recorder.reads(),
         recorder.writes(),
+        List.of(),
         faultsKnown,
         episodes,
         receipts,

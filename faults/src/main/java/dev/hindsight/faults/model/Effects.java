@@ -29,6 +29,12 @@ public final class Effects {
           effects.credit(cell, Entries.OPENING_BALANCE);
         }
       }
+      case Change.LoadForks _ -> {
+        for (int key = 0; key < Forks.KEYS; key++) {
+          effects.add(new View(Shape.FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
+          effects.add(new View(Shape.RARE_FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
+        }
+      }
       case Change.Swap(Range added, Range removed) -> {
         effects.entries(added, 1);
         effects.entries(removed, -1);
@@ -55,7 +61,8 @@ public final class Effects {
       case Change.Audit(int first, int second) -> List.of(first, second);
       case Change.Increment(int counter) -> List.of(counter);
       case Change.Enlist(int group) -> List.of(group);
-      case Change.Setup _, Change.Swap _, Change.Load _, Change.Unload _ -> List.of();
+      case Change.Setup _, Change.LoadForks _, Change.Swap _, Change.Load _, Change.Unload _ ->
+          List.of();
     };
   }
 
@@ -63,7 +70,7 @@ public final class Effects {
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
       case JOIN, PARTS, ENTRY, SCAN -> Digest.ofRow(row);
-      case COUNT, CELL -> Digest.ofNumber(Long.parseLong(row));
+      case COUNT, CELL, FORK, RARE_FORK -> Digest.ofNumber(Long.parseLong(row));
       case BALANCES -> {
         int comma = row.indexOf(',');
         long value = Long.parseLong(row.substring(comma + 1));

@@ -1,6 +1,10 @@
 package dev.hindsight.faults.model;
 
+import dev.hindsight.faults.history.View;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The content of entries. An entry is a subject with a topic, a source and a note, all of which
@@ -16,10 +20,23 @@ public final class Entries {
 
   private Entries() {}
 
+  /** Queries that between them read every entry and balance. */
+  public static List<View> everything() {
+    List<View> views = new ArrayList<>(List.of(View.SCAN, View.BALANCES));
+    IntStream.range(0, TOPICS).forEach(topic -> views.add(new View(View.Shape.PARTS, topic)));
+    IntStream.range(0, SOURCES).forEach(source -> views.add(new View(View.Shape.COUNT, source)));
+    return views;
+  }
+
   /** Some topics have hundreds of times as many entries as others. */
   public static long topic(long entry) {
     double uniform = new SplittableRandom(entry).nextDouble();
     return (long) (TOPICS * uniform * uniform);
+  }
+
+  /** The number of stores that hold its topic triple. */
+  static int topicCopies(long entry) {
+    return entry % 5 == 0 ? 2 : 1;
   }
 
   static long source(long entry) {

@@ -5,17 +5,40 @@ import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The text of queries and writes. Every write but a bulk delete also inserts a receipt: a fresh
  * blank node with the write's id and the values that it read. A write applied twice leaves two.
- *
- * @param prefix begins every IRI, and keeps this run apart from other data in the stores
  */
-public record Requests(String prefix, List<String> stores) {
-  private record Quad(int store, String triple) {}
+public final class Requests {
+  private record Quad(String store, String triple) {}
+
+  private final String prefix;
+  private final List<String> firstStores;
+  private final List<String> stores;
+
+  /** The prefix begins every IRI, and keeps this run apart from other data in the stores. */
+  public Requests(String prefix, List<String> stores) {
+    this.prefix = prefix;
+    firstStores = stores;
+    this.stores = new CopyOnWriteArrayList<>(stores);
+  }
+
+  public String prefix() {
+    return prefix;
+  }
+
+  public List<String> stores() {
+    return List.copyOf(stores);
+  }
+
+  /** From now on it gets its share of receipts and of groups' members, which are never deleted. */
+  public void addStore(String store) {
+    stores.add(store);
+  }
 
   public String query(View view) {
     long key = view.key();
@@ -37,6 +60,8 @@ public record Requests(String prefix, List<String> stores) {
       case BALANCES -> expand("SELECT ?cell ?value {?cell <~value> ?value}");
       case CELL ->
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
+      case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
+      case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));
     };
   }
 
@@ -46,7 +71,7 @@ public record Requests(String prefix, List<String> stores) {
 
   /** A SPARQL update, or N-Quads for a bulk load or delete. */
   public String body(long id, Change change) {
-    int home = (int) (id % stores.size());
+    String home = home(id);
     Quad receipt = new Quad(home, "_:r <~receipt> \"" + id + "\"");
     return expand(
         switch (change) {
@@ -54,6 +79,7 @@ public record Requests(String prefix, List<String> stores) {
           case Change.Swap(Range added, Range removed) ->
               (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
                   + ("INSERT DATA " + block(with(receipt, quads(added))));
+          case Change.LoadForks _ -> lines(with(receipt, forks()));
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
           case Change.Transfer(int from, int to, int amount) ->
@@ -92,7 +118,7 @@ public record Requests(String prefix, List<String> stores) {
 
   private String conditional(
       long id, List<Quad> deleted, List<Quad> inserted, String where, String seen) {
-    Quad receipt = new Quad((int) (id % stores.size()), "_:r <~receipt> ?text");
+    Quad receipt = new Quad(home(id), "_:r <~receipt> ?text");
     return "%sINSERT %s WHERE {%s BIND(CONCAT('%d ', %s) AS ?text)}"
         .formatted(
             deleted.isEmpty() ? "" : "DELETE " + block(deleted) + " ",
@@ -106,8 +132,8 @@ public record Requests(String prefix, List<String> stores) {
     return "<~cell/" + cell + "> <~value> " + value;
   }
 
-  private static Quad cell(int cell, String value) {
-    return new Quad(cell, value(cell, value));
+  private Quad cell(int cell, String value) {
+    return quad(cell, value(cell, value));
   }
 
   private static String member(long group, String member) {
@@ -118,11 +144,16 @@ public record Requests(String prefix, List<String> stores) {
     return "SELECT (COUNT(*) AS ?a) {" + member(group, "?member") + "}";
   }
 
-  private static List<Quad> setup() {
+  private List<Quad> forks() {
+    return Stream.of(Forks.Side.values())
+        .flatMap(side -> Forks.triples(side).stream().map(triple -> quad(side.ordinal(), triple)))
+        .toList();
+  }
+
+  private List<Quad> setup() {
     List<Quad> quads = new ArrayList<>();
     for (int source = 0; source < Entries.SOURCES; source++) {
-      quads.add(
-          new Quad(0, "<~source/%d> <~label> \"%s\"".formatted(source, Entries.label(source))));
+      quads.add(quad(0, "<~source/%d> <~label> \"%s\"".formatted(source, Entries.label(source))));
     }
     for (int cell = 0; cell < Entries.FIRST_GROUP; cell++) {
       quads.add(cell(cell, String.valueOf(Entries.OPENING_BALANCE)));
@@ -131,18 +162,18 @@ public record Requests(String prefix, List<String> stores) {
   }
 
   /** An entry's triples go to different stores, and every fifth topic triple to two. */
-  private static List<Quad> quads(Range range) {
+  private List<Quad> quads(Range range) {
     List<Quad> quads = new ArrayList<>();
     for (long entry = range.first(); entry < range.first() + range.count(); entry++) {
       String subject = "<~entry/" + entry + "> ";
       String about = subject + "<~about> <~topic/" + Entries.topic(entry) + ">";
       int shift = (int) (entry % 2);
-      quads.add(new Quad(shift, about));
-      if (entry % 5 == 0) {
-        quads.add(new Quad(1 - shift, about));
+      quads.add(quad(shift, about));
+      if (Entries.topicCopies(entry) == 2) {
+        quads.add(quad(1 - shift, about));
       }
-      quads.add(new Quad(1 + shift, subject + "<~cites> <~source/" + Entries.source(entry) + ">"));
-      quads.add(new Quad(2 + shift, subject + "<~note> \"" + Entries.note(entry) + "\""));
+      quads.add(quad(1 + shift, subject + "<~cites> <~source/" + Entries.source(entry) + ">"));
+      quads.add(quad(2 + shift, subject + "<~note> \"" + Entries.note(entry) + "\""));
     }
     return quads;
   }
@@ -151,17 +182,25 @@ public record Requests(String prefix, List<String> stores) {
     return Stream.concat(quads.stream(), Stream.of(receipt)).toList();
   }
 
-  private String graph(Quad quad) {
-    return "<urn:store:" + stores.get(quad.store() % stores.size()) + ">";
+  private Quad quad(int store, String triple) {
+    return new Quad(firstStores.get(store % firstStores.size()), triple);
   }
 
-  private String block(List<Quad> quads) {
+  private String home(long id) {
+    return stores.get((int) (id % stores.size()));
+  }
+
+  private static String graph(Quad quad) {
+    return "<urn:store:" + quad.store() + ">";
+  }
+
+  private static String block(List<Quad> quads) {
     return quads.stream()
         .map(quad -> "GRAPH " + graph(quad) + " {" + quad.triple() + "}")
         .collect(Collectors.joining("\n", "{", "}"));
   }
 
-  private String lines(List<Quad> quads) {
+  private static String lines(List<Quad> quads) {
     return quads.stream()
         .map(quad -> quad.triple() + " " + graph(quad) + " .\n")
         .collect(Collectors.joining());

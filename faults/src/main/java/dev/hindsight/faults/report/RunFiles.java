@@ -35,6 +35,7 @@ public final class RunFiles {
     lines.addAll(history.episodes());
     lines.addAll(history.writes());
     lines.addAll(history.reads());
+    lines.addAll(history.backups());
     lines.add(Collections.singletonMap("receipts", history.receipts()));
     ObjectMapper json = new ObjectMapper();
     Path file = folder.resolve("history.jsonl.gz");

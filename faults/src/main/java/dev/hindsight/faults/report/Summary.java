@@ -2,6 +2,7 @@ package dev.hindsight.faults.report;
 
 import dev.hindsight.faults.check.Promise;
 import dev.hindsight.faults.check.Verdict;
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
@@ -26,10 +27,12 @@ public final class Summary {
       text.append("start s  recovery s  failed queries  p99 ms  write gap s  outage  faults\n");
       history.episodes().forEach(episode -> text.append(line(history, episode)));
     }
-    long learned = history.reads().stream().filter(r -> r.planSource().equals("learned")).count();
+    long learned = history.reads().stream().filter(Read::learned).count();
     text.append("\nQueries: ").append(outcomes(history.queries()));
     text.append(", of which ").append(learned).append(" ran a learned plan");
-    text.append("\nWrite attempts: ").append(outcomes(history.attempts())).append("\n\n");
+    text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
+    text.append("\nBackups and restores: ");
+    text.append(outcomes(history.backups().stream().map(Backup::exchange))).append("\n\n");
     for (Promise promise : Promise.values()) {
       List<String> violations = verdict.violations(promise);
       long checks = verdict.checks(promise);

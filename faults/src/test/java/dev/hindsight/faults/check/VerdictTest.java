@@ -2,6 +2,7 @@ package dev.hindsight.faults.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Digest;
@@ -12,8 +13,10 @@ import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.model.Dump;
 import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Requests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +31,7 @@ class VerdictTest {
 
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
+  private final List<Backup> backups = new ArrayList<>();
   private final List<Episode> episodes = new ArrayList<>();
   private final List<String> receipts = new ArrayList<>();
 
@@ -67,12 +71,27 @@ class VerdictTest {
   private void episode(int from, int to, boolean outage, String... problems) {
     episodes.add(
         new Episode(
-            List.of("kill"), at(from), at(to), at(to), outage, Set.of(), List.of(problems)));
+            List.of("kill"),
+            at(from),
+            at(to),
+            at(to),
+            outage,
+            Set.of(),
+            Set.of(),
+            List.of(problems)));
   }
 
   private void assertBroken(Promise... expected) {
     History history =
-        new History(List.of("alpha"), reads, writes, true, episodes, receipts, at(1000));
+        new History(
+            List.of("alpha", "beta", "gamma"),
+            reads,
+            writes,
+            backups,
+            true,
+            episodes,
+            receipts,
+            at(1000));
     assertEquals(Set.of(expected), Verdict.of(history).broken());
   }
 
@@ -231,6 +250,71 @@ class VerdictTest {
     episode(10, 15, false);
     read(View.SCAN, failed(12, 503, "STORE_UNREACHABLE", ""));
     assertBroken(Promise.AVAILABLE);
+  }
+
+  @Test
+  void aQueryMayNotFailForAStoreThatItDoesNotNeed() {
+    episodes.add(
+        new Episode(
+            List.of("store-down"),
+            at(1),
+            at(5),
+            at(5),
+            true,
+            Set.of("alpha", "beta"),
+            Set.of(),
+            List.of()));
+    read(View.SCAN, failed(2, 503, "STORE_UNREACHABLE", ""));
+    assertBroken();
+    read(new View(Shape.FORK, 1), failed(2, 503, "STORE_UNREACHABLE", ""));
+    assertBroken(Promise.AVAILABLE);
+  }
+
+  @Test
+  void aRefusalForOverloadMustBeQuick() {
+    read(View.SCAN, failed(2, 429, "OVERLOADED", ""));
+    assertBroken();
+    read(View.SCAN, new Exchange(at(2), at(6), 0, 429, "OVERLOADED", "", "", 0));
+    assertBroken(Promise.QUICK);
+  }
+
+  /** A backup of these quads of the write that adds entry 5, which has its topic in two stores. */
+  private void backUp(Exchange exchange, int quads) {
+    Change load = new Change.Load(new Range(5, 1));
+    write(1, load, ok(1, 5));
+    receipts.add("1");
+    Stream<String> lines =
+        new Requests("", List.of("alpha", "beta", "gamma")).body(1, load).lines();
+    backups.add(new Backup(exchange, false, Dump.answers(lines.skip(4 - quads))));
+  }
+
+  @Test
+  void aBackupHoldsItsVersion() {
+    backUp(ok(3, 5), 4);
+    assertBroken();
+  }
+
+  @Test
+  void aBackupMayNotLackOneStoresCopyOfATriple() {
+    backUp(ok(3, 5), 3);
+    assertBroken(Promise.BACKUP);
+  }
+
+  @Test
+  void aBackupMayNotBeStale() {
+    backUp(ok(3, 4), 0);
+    assertBroken(Promise.BACKUP);
+  }
+
+  @Test
+  void aBackupMayFailOnlyInAnOutageAndMustThenLookUnfinished() {
+    episode(1, 5, true);
+    backups.add(new Backup(unknown(2), false, List.of()));
+    assertBroken();
+    backups.add(new Backup(unknown(10), false, List.of()));
+    assertBroken(Promise.BACKUP);
+    backups.set(1, new Backup(failed(2, 0, Exchange.MALFORMED, ""), false, List.of()));
+    assertBroken(Promise.BACKUP);
   }
 
   @Test

@@ -18,7 +18,7 @@ class LinksTest {
     try (Links links = new Links();
         ServerSocket server = new ServerSocket(0, 1, loopback)) {
       int port = URI.create("tcp://" + links.open("a", "b", server.getLocalPort())).getPort();
-      Links.Rule mute = new Links.Rule((from, _) -> from.equals("a"), true, 0, 0);
+      Links.Rule mute = Links.Rule.block((from, _) -> from.equals("a"));
       links.add(mute);
       try (Socket a = new Socket(loopback, port);
           Socket b = server.accept()) {

@@ -1,0 +1,62 @@
+package dev.hindsight.faults.inject;
+
+import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.load.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.SplittableRandom;
+
+/**
+ * Changes to the set of stores and nodes. A new node has no proxies and no disk of its own, so it
+ * is removed again before any fault could choose it.
+ */
+record NodeChanges(Operator operator, Workload workload, Status status, SplittableRandom random) {
+  private static final Duration IN_USE = Duration.ofSeconds(8);
+
+  void addStore() throws IOException, InterruptedException {
+    String store = "added" + (status.stores().size() + 1);
+    int replicas = status.voters(status.shards().getFirst()).size();
+    String nodes =
+        String.join(",", Choices.shuffled(status.withRole("replica"), random).subList(0, replicas));
+    operator.run("add-store", store, "--replicas", String.valueOf(replicas), "--on", nodes);
+    workload.requests().addStore(store);
+  }
+
+  void addGateway() throws IOException, InterruptedException {
+    String node = add("add-gateway");
+    int gateway = workload.gateways().add(operator.cluster().status().gateways().getLast());
+    Thread.sleep(IN_USE);
+    workload.gateways().retire(gateway);
+    operator.run("remove-node", node);
+  }
+
+  /** Moves all of a node's copies to a new node, and back. */
+  void drain() throws IOException, InterruptedException {
+    String drained = Choices.any(status.names(node -> !node.shards().isEmpty()), random);
+    String added = add("add-node");
+    operator.run("drain", drained, "--on", added);
+    Thread.sleep(IN_USE);
+    operator.run("drain", added, "--on", drained);
+    operator.run("remove-node", added);
+  }
+
+  /** The new node is idle, so that there is something to even out. */
+  void rebalance() throws IOException, InterruptedException {
+    String added = add("add-node");
+    long copies = operator.run("rebalance", "--watch", "5s").lines().count() - 1;
+    operator.log().accept(copies + " copies added");
+    Thread.sleep(IN_USE);
+    operator.run("drain", added);
+    operator.run("remove-node", added);
+  }
+
+  /** Gives the name of the node that the command adds. */
+  private String add(String command) throws IOException, InterruptedException {
+    operator.run(command);
+    return operator
+        .cluster()
+        .status()
+        .names(node -> !status.names().contains(node.name()))
+        .getFirst();
+  }
+}
