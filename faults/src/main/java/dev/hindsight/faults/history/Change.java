@@ -10,8 +10,8 @@ public sealed interface Change {
   /** Writes the labels and the opening balances. */
   record Setup() implements Change {}
 
-  /** Loads the forks, which never change. */
-  record LoadForks() implements Change {}
+  /** Loads the forks, which never change, and the first tags. */
+  record LoadFixtures() implements Change {}
 
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}
@@ -24,6 +24,11 @@ public sealed interface Change {
 
   /** Moves the amount if the first account holds it. */
   record Transfer(int from, int to, int amount) implements Change {}
+
+  /**
+   * Gives one item a tag in the second store alone, and takes from the first a tag that both had.
+   */
+  record Retag(int gaining, int losing) implements Change {}
 
   /** Adds one to a counter. */
   record Increment(int counter) implements Change {}

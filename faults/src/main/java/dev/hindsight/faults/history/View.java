@@ -21,7 +21,9 @@ public record View(Shape shape, long key) {
     /** The ends that both sides of a fork reach. Which side to follow first depends on the key. */
     FORK,
     /** The same in other words, asked about once a second. */
-    RARE_FORK
+    RARE_FORK,
+    /** The number of tags on a bunch of items, most of which the second store only repeats. */
+    TAGS
   }
 
   public static final View SCAN = new View(Shape.SCAN, 0);

@@ -82,7 +82,7 @@ final class Recorder {
     long id = writeIds.incrementAndGet();
     String target =
         switch (change) {
-          case Change.Load _, Change.LoadForks _ -> "/load?";
+          case Change.Load _, Change.LoadFixtures _ -> "/load?";
           case Change.Unload _ -> "/load?delete=true&";
           default -> "/update?";
         };

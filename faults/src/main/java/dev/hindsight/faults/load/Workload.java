@@ -15,6 +15,7 @@ import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Requests;
+import dev.hindsight.faults.model.Tags;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ public final class Workload implements AutoCloseable {
   private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
   private final Queue<Range> loads = new LinkedBlockingQueue<>();
   private volatile long latestEntry = 1;
+  private volatile Change.Retag latestRetag = new Change.Retag(0, 0);
   private volatile Forks.Side heavySide = Forks.Side.LEFT;
 
   public Workload(Gateways gateways, List<String> stores, RunClock clock, long seed) {
@@ -77,7 +79,7 @@ public final class Workload implements AutoCloseable {
       throws IOException, InterruptedException {
     for (Change change :
         List.of(
-            new Change.Setup(), new Change.LoadForks(), new Change.Load(fresh(FIRST_ENTRIES)))) {
+            new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       Write write = recorder.write(0, change, Repeat.UNTIL_ACKNOWLEDGED);
       if (write.acknowledgement().isEmpty()) {
         throw new IOException(
@@ -88,6 +90,10 @@ public final class Workload implements AutoCloseable {
     stream(writesPerSecond, this::write);
     stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
     stream(0.25, this::bulk);
+    stream(readsPerSecond / 10, this::readTags);
+    if (requests.stores().size() > 1) {
+      stream(writesPerSecond / 20, this::retag);
+    }
     stream(readsPerSecond / 8, random -> fork(Shape.FORK, random));
     stream(1, random -> fork(Shape.RARE_FORK, random));
   }
@@ -135,6 +141,20 @@ public final class Workload implements AutoCloseable {
               new View(
                   Shape.CELL, random.nextBoolean() ? group() : random.nextInt(Entries.FIRST_GROUP));
         };
+    return ask(view, random);
+  }
+
+  private Callable<?> readTags(SplittableRandom random) {
+    Change.Retag latest = latestRetag;
+    List<Integer> items = List.of(latest.gaining(), latest.losing(), random.nextInt(Tags.ITEMS));
+    return ask(Tags.viewOf(items.get(Math.min(2, random.nextInt(4)))), random);
+  }
+
+  private Callable<?> retag(SplittableRandom random) {
+    return send(new Change.Retag(random.nextInt(Tags.ITEMS), random.nextInt(Tags.ITEMS)), random);
+  }
+
+  private Callable<?> ask(View view, SplittableRandom random) {
     Mode mode =
         random.nextBoolean() ? Mode.DEFAULT : random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
     return () -> recorder.read(gateways.choose(), view, mode);
@@ -208,6 +228,8 @@ public final class Workload implements AutoCloseable {
         } else if (change instanceof Change.Load(Range added)) {
           loads.add(added);
           latestEntry = added.first();
+        } else if (change instanceof Change.Retag retag) {
+          latestRetag = retag;
         }
       }
       return write;

@@ -29,12 +29,16 @@ public final class Effects {
           effects.credit(cell, Entries.OPENING_BALANCE);
         }
       }
-      case Change.LoadForks _ -> {
+      case Change.LoadFixtures _ -> {
         for (int key = 0; key < Forks.KEYS; key++) {
           effects.add(new View(Shape.FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
           effects.add(new View(Shape.RARE_FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
         }
+        for (int item = 0; item < Tags.ITEMS; item++) {
+          effects.add(Tags.viewOf(item), Digest.ofNumber(Tags.AT_FIRST));
+        }
       }
+      case Change.Retag(int gaining, _) -> effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
       case Change.Swap(Range added, Range removed) -> {
         effects.entries(added, 1);
         effects.entries(removed, -1);
@@ -61,7 +65,12 @@ public final class Effects {
       case Change.Audit(int first, int second) -> List.of(first, second);
       case Change.Increment(int counter) -> List.of(counter);
       case Change.Enlist(int group) -> List.of(group);
-      case Change.Setup _, Change.LoadForks _, Change.Swap _, Change.Load _, Change.Unload _ ->
+      case Change.Setup _,
+          Change.LoadFixtures _,
+          Change.Retag _,
+          Change.Swap _,
+          Change.Load _,
+          Change.Unload _ ->
           List.of();
     };
   }
@@ -70,7 +79,7 @@ public final class Effects {
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
       case JOIN, PARTS, ENTRY, SCAN -> Digest.ofRow(row);
-      case COUNT, CELL, FORK, RARE_FORK -> Digest.ofNumber(Long.parseLong(row));
+      case COUNT, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
       case BALANCES -> {
         int comma = row.indexOf(',');
         long value = Long.parseLong(row.substring(comma + 1));

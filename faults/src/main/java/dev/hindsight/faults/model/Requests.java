@@ -60,6 +60,7 @@ public final class Requests {
       case BALANCES -> expand("SELECT ?cell ?value {?cell <~value> ?value}");
       case CELL ->
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
+      case TAGS -> expand(Tags.query(key));
       case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
       case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));
     };
@@ -79,7 +80,12 @@ public final class Requests {
           case Change.Swap(Range added, Range removed) ->
               (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
                   + ("INSERT DATA " + block(with(receipt, quads(added))));
-          case Change.LoadForks _ -> lines(with(receipt, forks()));
+          case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
+          case Change.Retag(int gaining, int losing) ->
+              "DELETE DATA %s; INSERT DATA %s"
+                  .formatted(
+                      block(List.of(quad(0, Tags.repeated(losing)))),
+                      block(List.of(quad(1, Tags.tag(gaining, "<~write/" + id + ">")), receipt)));
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
           case Change.Transfer(int from, int to, int amount) ->
@@ -144,10 +150,16 @@ public final class Requests {
     return "SELECT (COUNT(*) AS ?a) {" + member(group, "?member") + "}";
   }
 
-  private List<Quad> forks() {
-    return Stream.of(Forks.Side.values())
-        .flatMap(side -> Forks.triples(side).stream().map(triple -> quad(side.ordinal(), triple)))
-        .toList();
+  private List<Quad> fixtures() {
+    List<Quad> quads = new ArrayList<>();
+    for (Forks.Side side : Forks.Side.values()) {
+      Forks.triples(side).forEach(triple -> quads.add(quad(side.ordinal(), triple)));
+    }
+    for (int item = 0; item < Tags.ITEMS; item++) {
+      Tags.inFirstStore(item).forEach(triple -> quads.add(quad(0, triple)));
+      quads.add(quad(1, Tags.repeated(item)));
+    }
+    return quads;
   }
 
   private List<Quad> setup() {
