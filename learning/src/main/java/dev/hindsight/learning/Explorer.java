@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Explorer {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final double SHARE_OF_WORK = 0.01;
+  private static final double SHARE_OF_WORK = 0.02;
   private static final double SHARE_OF_SAVINGS = 0.05;
   private static final double MOST_SAVINGS_COUNTED = 3;
-  private static final double FULL_PURSE_MICROS = 1_000_000;
+  private static final double FULL_PURSE_MICROS = 2_000_000;
 
   /** A win pays in what its plan saves in this many runs, so searching is quick while it pays. */
   private static final int REWARD_RUNS = 10;
 
-  private static final double MOST_REWARD_MICROS = 50_000;
+  private static final double MOST_REWARD_MICROS = 100_000;
   private static final int MAX_RUNNING = 16;
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;

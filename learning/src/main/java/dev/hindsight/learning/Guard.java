@@ -36,6 +36,7 @@ final class Guard {
   private int running;
   private long adoptions;
   private long renewals;
+  private long doubts;
   private long revocations;
   private long lapses;
 
@@ -136,6 +137,7 @@ final class Guard {
   void addMetrics(Map<String, Number> metrics) {
     metrics.put("hindsight_plans_adopted_total", adoptions);
     metrics.put("hindsight_leases_renewed_total", renewals);
+    metrics.put("hindsight_leases_doubted_total", doubts);
     metrics.put("hindsight_leases_revoked_total", revocations);
     metrics.put("hindsight_leases_lapsed_total", lapses);
   }
@@ -191,6 +193,8 @@ final class Guard {
   private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel) {
     if (duel == null || duel.verdict() == Duel.Verdict.UNDECIDED) {
       cell.study.lease.postpone(System.nanoTime());
+    } else if (duel.verdict() == Duel.Verdict.FAILS && cell.study.lease.doubt(System.nanoTime())) {
+      doubts++;
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";

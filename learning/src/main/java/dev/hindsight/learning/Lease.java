@@ -18,6 +18,7 @@ final class Lease {
   private boolean granted;
   private long grantedNanos;
   private boolean due;
+  private boolean doubted;
   private long dueNanos;
   private long nextTrialNanos;
 
@@ -25,6 +26,7 @@ final class Lease {
     granted = true;
     grantedNanos = nowNanos;
     due = false;
+    doubted = false;
   }
 
   /** Opens the window for renewal now. Turns still differ, so trials do not all start at once. */
@@ -38,6 +40,7 @@ final class Lease {
   void probation() {
     granted = false;
     due = false;
+    doubted = false;
   }
 
   /**
@@ -59,6 +62,17 @@ final class Lease {
   /** A trial decided nothing, as when a store is down. */
   void postpone(long nowNanos) {
     nextTrialNanos = nowNanos + RETRY_NANOS;
+  }
+
+  /**
+   * A trial has failed. One bad moment can do that, so the first time it returns true and calls for
+   * another soon. That extends nothing.
+   */
+  boolean doubt(long nowNanos) {
+    boolean first = !doubted;
+    doubted = true;
+    postpone(nowNanos);
+    return first;
   }
 
   boolean isDue() {

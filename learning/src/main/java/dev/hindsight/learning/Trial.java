@@ -68,36 +68,49 @@ final class Trial {
   /** Times a learned plan against the baseline. */
   Duel duel(PreparedPlan learned, Selection selection, List<Study.Recent> panel) {
     Duel duel = new Duel();
+    long lastNanos = 0;
     for (int turn = 0;
         turn < Duel.MAX_PAIRS + 3 && duel.verdict() == Duel.Verdict.UNDECIDED;
         turn++) {
       Study.Recent recent = panel.get(turn % panel.size());
       double limit = Math.max(ROUT_FACTOR * recent.micros(), selection.forecast().budget());
       // Who goes first alternates, because the second finds the caches warm.
-      Run early = turn % 2 == 0 ? null : run(selection.baseline(), recent, rout(recent.micros()));
+      Run early =
+          turn % 2 == 0
+              ? null
+              : run(selection.baseline(), recent, rout(recent.micros()), lastNanos);
       Run ours = run(learned, recent, limit);
+      lastNanos = ours.nanos();
       double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
       Run theirs =
-          early != null && (early.stats().finished() || early.micros() >= cutOff)
+          early != null
+                  && (early.stats().finished()
+                      || (early.micros() >= cutOff && time(early, ours) >= time(ours, early)))
               ? early
-              : run(selection.baseline(), recent, cutOff);
-      for (int retry = 0;
-          retry < 2
-              && ours.stats().finished()
-              && !theirs.stats().finished()
-              && time(theirs, ours) < time(ours, theirs);
-          retry++) {
-        theirs = run(selection.baseline(), recent, rout(theirs.micros()));
-      }
+              : run(selection.baseline(), recent, cutOff, ours.nanos());
       score(duel, ours, theirs);
     }
     return duel;
   }
 
   Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros) {
+    return run(plan, recent, cutOffMicros, 0);
+  }
+
+  /** It is cut off once it has passed both the work and the time. */
+  private Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros, long leastNanos) {
     Query query = recent.query().replay(snapshot, Deadline.afterMillis(RUN_DEADLINE_MILLIS));
     long start = System.nanoTime();
-    RunStats stats = engine.run(query, plan, cutOffMicros, ResultSink.DISCARD);
+    RunStats stats =
+        engine.run(
+            query,
+            plan,
+            cutOffMicros,
+            soFar ->
+                System.nanoTime() - start < leastNanos
+                    ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
+                    : 0,
+            ResultSink.DISCARD);
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();
     samples.add(Fold.whole(Sample.Kind.TRIAL, cell, plan, query, stats, run.nanos()));

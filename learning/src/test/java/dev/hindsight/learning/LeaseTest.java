@@ -36,6 +36,19 @@ class LeaseTest {
   }
 
   @Test
+  void oneFailedTrialCallsForAnotherAndExtendsNothing() {
+    Lease lease = new Lease();
+    lease.renew(0);
+    assertTrue(lease.onTraffic(28 * SECOND, 1));
+
+    assertTrue(lease.doubt(28 * SECOND));
+
+    assertTrue(lease.onTraffic(30 * SECOND, 1));
+    assertFalse(lease.doubt(30 * SECOND));
+    assertTrue(lease.hasLapsed(Lease.TERM_NANOS));
+  }
+
+  @Test
   void aDormantPlanIsTriedOnItsNextQueryAndLapsesIfItCannotBe() {
     Lease lease = new Lease();
     lease.renew(0);

@@ -39,16 +39,16 @@ public final class KeyFilterService {
           long version = in.number();
           long lastCommit = in.number();
           Term predicate = in.term();
-          boolean subjects = in.bool();
+          KeyFilters.Kind kind = in.oneOf(KeyFilters.Kind.values());
           int words = in.below(KeyFilter.MAX_WORDS + 1);
           return CompletableFuture.supplyAsync(
               () -> {
                 KeyFilter filter = new KeyFilter(words);
                 try (ShardView view = Fiber.await(shards.open(shard, version, lastCommit))) {
-                  if (subjects) {
-                    KeyHashes.ofSubjects(view, predicate, filter::add);
-                  } else {
-                    KeyHashes.ofObjects(view, predicate, filter::add);
+                  switch (kind) {
+                    case SUBJECTS -> KeyHashes.ofSubjects(view, predicate, filter::add);
+                    case OBJECTS -> KeyHashes.ofObjects(view, predicate, filter::add);
+                    case PAIRS -> KeyHashes.ofPairs(view, predicate, filter::add);
                   }
                 }
                 return filter.toBytes();
@@ -57,13 +57,14 @@ public final class KeyFilterService {
         });
   }
 
-  static byte[] request(Catalog catalog, int shard, Term predicate, boolean subjects, int words) {
+  static byte[] request(
+      Catalog catalog, int shard, Term predicate, KeyFilters.Kind kind, int words) {
     return new Encoder()
         .number(shard)
         .number(catalog.version())
         .number(catalog.lastCommit(shard))
         .term(predicate)
-        .bool(subjects)
+        .number(kind.ordinal())
         .number(words)
         .toBytes();
   }

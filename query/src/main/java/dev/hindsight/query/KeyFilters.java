@@ -9,6 +9,8 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Term;
+import dev.hindsight.engine.Footprint;
+import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
@@ -20,8 +22,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Filters of the subjects or objects that a shard has for a predicate, fetched where requests have
- * kept coming back empty. History decides which to hold; what they prove does not rest on it.
+ * Filters of the subjects, the objects or the pairs of both that a shard has for a predicate,
+ * fetched where requests have kept coming back empty. History decides which to hold; what they
+ * prove does not rest on it.
  *
  * <p>A filter is built at a version, and from that version on takes the keys of every commit before
  * any query can see the commit. So it is a superset at every later snapshot. A commit that does not
@@ -36,11 +39,19 @@ public final class KeyFilters {
   private static final int MAX_PREDICATES = 4096;
   private static final long FETCH_MILLIS = 30_000;
 
-  /** The filters of one place of one predicate, as a snapshot may use them. */
-  interface Probe {
-    Probe NONE = (_, _) -> true;
+  /** What a filter's keys are. Ordinals are sent: only append. */
+  enum Kind {
+    OBJECTS,
+    SUBJECTS,
+    PAIRS
+  }
 
-    boolean mayHold(int shard, long termHash);
+  /** The filters of one predicate, as a snapshot may use them . */
+  interface Probe {
+    Probe NONE = (_, _, _) -> true;
+
+    /** An end that is not bound has the hash {@link Footprint#ANY}. */
+    boolean mayHold(int shard, long subjectHash, long objectHash);
   }
 
   /** By shard. */
@@ -49,11 +60,24 @@ public final class KeyFilters {
     Place(int shards) {
       this(new AtomicReferenceArray<>(shards), new AtomicIntegerArray(shards));
     }
+
+    @Nullable HeldFilter of(int shard) {
+      return shard < filters.length() ? filters.get(shard) : null;
+    }
+
+    boolean lacks(int shard, long hash, long version) {
+      HeldFilter held = of(shard);
+      return held != null && held.lacks(hash, version);
+    }
   }
 
-  private record Places(Place subjects, Place objects) {
-    Place of(boolean ofSubjects) {
-      return ofSubjects ? subjects : objects;
+  private record Places(Place subjects, Place objects, Place pairs) {
+    Place of(Kind kind) {
+      return switch (kind) {
+        case SUBJECTS -> subjects;
+        case OBJECTS -> objects;
+        case PAIRS -> pairs;
+      };
     }
   }
 
@@ -103,19 +127,24 @@ public final class KeyFilters {
     return covers;
   }
 
-  Probe probe(Term predicate, boolean subjects, long version) {
+  Probe probe(Term predicate, long version) {
     Places places = byPredicate.get(predicate);
     if (places == null) {
       return Probe.NONE;
     }
-    AtomicReferenceArray<@Nullable HeldFilter> filters = places.of(subjects).filters;
-    return (shard, termHash) -> {
-      HeldFilter held = shard < filters.length() ? filters.get(shard) : null;
-      return held == null || !held.lacks(termHash, version);
+    return (shard, subjectHash, objectHash) -> {
+      boolean bySubject = subjectHash != Footprint.ANY;
+      boolean byObject = objectHash != Footprint.ANY;
+      HeldFilter pairs = bySubject && byObject ? places.pairs.of(shard) : null;
+      if (pairs != null) {
+        return !pairs.lacks(KeyHashes.ofPair(subjectHash, objectHash), version);
+      }
+      return !(bySubject && places.subjects.lacks(shard, subjectHash, version))
+          && !(byObject && places.objects.lacks(shard, objectHash, version));
     };
   }
 
-  void wasted(Term predicate, boolean subjects, Shard shard) {
+  void wasted(Term predicate, Kind kind, Shard shard) {
     Catalog catalog = heard;
     if (catalog == null || byPredicate.size() > MAX_PREDICATES) {
       return;
@@ -123,8 +152,9 @@ public final class KeyFilters {
     int shards = catalog.layout().shards().size();
     Place place =
         byPredicate
-            .computeIfAbsent(predicate, _ -> new Places(new Place(shards), new Place(shards)))
-            .of(subjects);
+            .computeIfAbsent(
+                predicate, _ -> new Places(new Place(shards), new Place(shards), new Place(shards)))
+            .of(kind);
     if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
       return;
     }
@@ -133,23 +163,25 @@ public final class KeyFilters {
       Counts counts = catalog.counts(shard.store(), predicate);
       int siblings = catalog.layout().shardsOf(shard.store()).size();
       long keys =
-          subjects
-              ? counts.subjects().distinct() / siblings
-              : Math.min(counts.objects().distinct(), counts.triples() / siblings);
+          switch (kind) {
+            case SUBJECTS -> counts.subjects().distinct() / siblings;
+            case OBJECTS -> Math.min(counts.objects().distinct(), counts.triples() / siblings);
+            case PAIRS -> counts.triples() / siblings;
+          };
       if (waste > keys / KEYS_PER_WASTED_REQUEST) {
         place.waste.set(shard.id(), 0);
-        fetch(predicate, subjects, shard, keys);
+        fetch(predicate, kind, shard, keys);
       }
     }
   }
 
-  private synchronized void fetch(Term predicate, boolean subjects, Shard shard, long keys) {
+  private synchronized void fetch(Term predicate, Kind kind, Shard shard, long keys) {
     Catalog catalog = requireNonNull(heard);
     Places places = byPredicate.get(predicate);
     if (places == null || !HeldFilter.fits(keys, MAX_BYTES - bytes)) {
       return;
     }
-    Place place = places.of(subjects);
+    Place place = places.of(kind);
     if (shard.id() >= place.filters.length() || place.filters.get(shard.id()) != null) {
       return;
     }
@@ -161,8 +193,7 @@ public final class KeyFilters {
         .call(
             node,
             Service.KEY_FILTER,
-            KeyFilterService.request(
-                catalog, shard.id(), predicate, subjects, held.filter().words()),
+            KeyFilterService.request(catalog, shard.id(), predicate, kind, held.filter().words()),
             FETCH_MILLIS)
         .thenAccept(held.filter()::addAll)
         .whenComplete(
@@ -179,11 +210,8 @@ public final class KeyFilters {
     List<CommitRecord.Key> keys = effect.keys();
     if (keys == null) {
       for (Shard shard : layout.shardsOf(effect.store())) {
-        for (Place place : List.of(places.subjects, places.objects)) {
-          drop(
-              place,
-              shard.id(),
-              shard.id() < place.filters.length() ? place.filters.get(shard.id()) : null);
+        for (Kind kind : Kind.values()) {
+          drop(places.of(kind), shard.id(), places.of(kind).of(shard.id()));
         }
       }
       return;
@@ -193,12 +221,13 @@ public final class KeyFilters {
         int shard = layout.shardFor(effect.store(), key.subject()).id();
         add(places.subjects, shard, key.subject());
         add(places.objects, shard, key.object());
+        add(places.pairs, shard, KeyHashes.ofPair(key.subject(), key.object()));
       }
     }
   }
 
   private void add(Place place, int shard, long hash) {
-    HeldFilter held = shard < place.filters.length() ? place.filters.get(shard) : null;
+    HeldFilter held = place.of(shard);
     if (held != null && !held.take(hash)) {
       drop(place, shard, held);
     }

@@ -113,8 +113,7 @@ final class Router {
             ? place(run, pattern.predicate(), keys)
             : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
-    KeyFilters.Probe subjectFilter = filter(run, subjects, true);
-    KeyFilters.Probe objectFilter = filter(run, objects, false);
+    KeyFilters.Probe filter = filter(run);
     TermTable terms = run.terms();
     Transaction transaction = run.query().transaction();
     Footprint footprint = run.footprint();
@@ -153,17 +152,16 @@ final class Router {
       if (subject != Terms.UNBOUND && covers != Covers.Probe.NONE) {
         mask = covers.needed(mask, terms.hash(subject));
       }
+      long subjectHash = hashOf(terms, subject);
+      long objectHash = hashOf(terms, object);
+
       for (; mask != 0; mask &= mask - 1) {
         int store = Long.numberOfTrailingZeros(mask);
         List<Shard> shards = layout.shardsOf(store);
         for (int i = 0; i < (subject == Terms.UNBOUND ? shards.size() : 1); i++) {
           Shard shard =
-              subject == Terms.UNBOUND
-                  ? shards.get(i)
-                  : layout.shardFor(store, terms.hash(subject));
-          if ((subject != Terms.UNBOUND && !subjectFilter.mayHold(shard.id(), terms.hash(subject)))
-              || (object != Terms.UNBOUND
-                  && !objectFilter.mayHold(shard.id(), terms.hash(object)))) {
+              subject == Terms.UNBOUND ? shards.get(i) : layout.shardFor(store, subjectHash);
+          if (!filter.mayHold(shard.id(), subjectHash, objectHash)) {
             continue;
           }
           if (byShard[shard.id()] == null) {
@@ -183,10 +181,13 @@ final class Router {
     Term predicate = pattern == null ? null : pattern.fixedPredicate();
     if (pattern != null && predicate != null && !run.query().baseline()) {
       if (isBound(pattern.subject())) {
-        run.federation().filters().wasted(predicate, true, shard);
+        run.federation().filters().wasted(predicate, KeyFilters.Kind.SUBJECTS, shard);
       }
       if (isBound(pattern.object())) {
-        run.federation().filters().wasted(predicate, false, shard);
+        run.federation().filters().wasted(predicate, KeyFilters.Kind.OBJECTS, shard);
+      }
+      if (isBound(pattern.subject()) && isBound(pattern.object())) {
+        run.federation().filters().wasted(predicate, KeyFilters.Kind.PAIRS, shard);
       }
     }
   }
@@ -196,12 +197,11 @@ final class Router {
     return pattern != null && isBound(pattern.subject());
   }
 
-  private KeyFilters.Probe filter(QueryRun run, Place place, boolean subjects) {
+  private KeyFilters.Probe filter(QueryRun run) {
     Term predicate = requireNonNull(pattern).fixedPredicate();
-    boolean bound = place.column != null || place.constant != Terms.UNBOUND;
-    return predicate == null || !bound || run.query().baseline()
+    return predicate == null || run.query().baseline()
         ? KeyFilters.Probe.NONE
-        : run.federation().filters().probe(predicate, subjects, run.query().catalog().version());
+        : run.federation().filters().probe(predicate, run.query().catalog().version());
   }
 
   private boolean isBound(Operand operand) {

@@ -220,6 +220,23 @@ class QueryEngineTest {
         List.of("1", "3"), text(stores.select(engine, PREFIX + "SELECT ?n { :a :p ?n }", stats)));
   }
 
+  @Test
+  void aCheckOfBothEndsIsKeptFromAStoreThatHasEachButNotThePair() {
+    insert(0, "a p 1");
+    insert(1, "a p 2", "b p 1");
+    QueryEngine engine = stores.engineWithFilters();
+    String query = PREFIX + "SELECT ?g { GRAPH ?g { :a :p 1 } }";
+    List<RunStats> stats = new ArrayList<>();
+    for (int run = 0; run < 100_000 && (stats.isEmpty() || stats.getLast().stores() != 1); run++) {
+      assertEquals(List.of("s0"), text(stores.select(engine, query, stats)));
+    }
+    assertEquals(0b01, stats.getLast().stores());
+
+    insert(1, "a p 1");
+
+    assertEquals(List.of("s0", "s1"), text(stores.select(engine, query, stats)));
+  }
+
   private static String[] numbered(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> "n" + i + " p " + i).toArray(String[]::new);
   }

@@ -9,6 +9,10 @@ import java.util.function.LongConsumer;
 public final class KeyHashes {
   private static final int BATCH_ROWS = 1024;
 
+  private interface Ends {
+    void accept(int subject, int object);
+  }
+
   private KeyHashes() {}
 
   /** Passes the {@code Term.hash} of each distinct subject of a predicate, once. */
@@ -21,25 +25,49 @@ public final class KeyHashes {
     list(view, predicate, false, hashes);
   }
 
+  /** Passes {@link #ofPair} of the subject and object of each quad of a predicate. */
+  public static void ofPairs(ShardView view, Term predicate, LongConsumer hashes) {
+    Slice term = new Slice();
+    scan(
+        view,
+        predicate,
+        (subject, object) -> {
+          view.read(subject, term);
+          long subjectHash = term.hash();
+          view.read(object, term);
+          hashes.accept(ofPair(subjectHash, term.hash()));
+        });
+  }
+
+  /** One key for a subject and an object, from their hashes. */
+  public static long ofPair(long subjectHash, long objectHash) {
+    return subjectHash + Long.rotateLeft(objectHash * 0x9E3779B97F4A7C15L, 32);
+  }
+
   private static void list(ShardView view, Term predicate, boolean subjects, LongConsumer hashes) {
+    BitSet keys = new BitSet();
+    scan(view, predicate, (subject, object) -> keys.set(subjects ? subject : object));
+    Slice term = new Slice();
+    for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
+      view.read(key, term);
+      hashes.accept(term.hash());
+    }
+  }
+
+  private static void scan(ShardView view, Term predicate, Ends ends) {
     int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
     if (id == ShardView.ANY) {
       return;
     }
     ShardView.Cursor cursor = view.cursor();
     cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);
-    BitSet keys = new BitSet();
-    int[] batch = new int[BATCH_ROWS];
+    int[] subjects = new int[BATCH_ROWS];
+    int[] objects = new int[BATCH_ROWS];
     for (int rows = BATCH_ROWS; rows == BATCH_ROWS; ) {
-      rows = cursor.next(subjects ? batch : null, null, subjects ? null : batch, null, 0, rows);
+      rows = cursor.next(subjects, null, objects, null, 0, rows);
       for (int row = 0; row < rows; row++) {
-        keys.set(batch[row]);
+        ends.accept(subjects[row], objects[row]);
       }
-    }
-    Slice term = new Slice();
-    for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
-      view.read(key, term);
-      hashes.accept(term.hash());
     }
   }
 }

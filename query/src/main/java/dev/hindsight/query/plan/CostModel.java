@@ -110,13 +110,10 @@ final class CostModel {
     if (estimates.filtersKeys()
         && pattern.fixedPredicate() != null
         && (bySubject || isKey(pattern.object(), keys))) {
-      // A filter knows one end, so a check of both is sent wherever its subject is held.
       double holders =
-          bySubject && isKey(pattern.object(), keys)
-              ? 1
-              : Math.max(
-                  Math.min(1, fetched),
-                  fetched / cardinalities.degreeInAStore(item, pattern, bySubject));
+          Math.max(
+              Math.min(1, fetched),
+              fetched / cardinalities.degreeInAStore(item, pattern, bySubject));
       passing = Math.min(1, holders / Math.max(1, Long.bitCount(stores)));
     }
     double requests = 0;

@@ -13,13 +13,13 @@ package dev.hindsight.query.plan;
  */
 public record Work(
     long requests, long rounds, long keys, long probes, long entries, long cells, long rows) {
-  public static final double REQUEST_MICROS = 15;
-  public static final double ROUND_MICROS = 20;
+  public static final double REQUEST_MICROS = 30;
+  public static final double ROUND_MICROS = 60;
   public static final double KEY_MICROS = 0.3;
-  public static final double PROBE_MICROS = 0.2;
-  public static final double ENTRY_MICROS = 0.01;
-  public static final double CELL_MICROS = 0.15;
-  public static final double ROW_MICROS = 0.02;
+  public static final double PROBE_MICROS = 0.4;
+  public static final double ENTRY_MICROS = 0.02;
+  public static final double CELL_MICROS = 0.38;
+  public static final double ROW_MICROS = 0.04;
 
   /** About the CPU time that this work takes. */
   public double micros() {
