@@ -45,6 +45,7 @@ public final class Committer {
   private final Timers timers;
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
+  private final Laggards laggards = new Laggards();
   private final Admission admission = new Admission();
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile long refreshedMillis;
@@ -141,7 +142,7 @@ public final class Committer {
       try {
         split = new SplitWrite(catalog, write);
         addition.accept(split);
-        staging = new Staging(network, timers, split, id, deadlineMillis, answerMillis);
+        staging = new Staging(network, timers, laggards, split, id, deadlineMillis, answerMillis);
         admit(catalog.layout(), staging.stores());
       } catch (RuntimeException failure) {
         if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {

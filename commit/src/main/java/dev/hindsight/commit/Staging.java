@@ -18,13 +18,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** The batches of one write id on their way to replicas, and what is said to those afterwards. */
+/**
+ * The batches of one write id on their way to replicas, and what is said to those afterwards.
+ *
+ * <p>A sync is most of what a small write costs, so only a majority is asked at first. The other
+ * voters are asked if one of those fails or is slow, and otherwise get the batch with the notice.
+ */
 final class Staging {
 
   private static final long ASK_AGAIN_MILLIS = 100;
 
+  private static final long ASK_SPARES_MILLIS = 15;
+
   private enum Answer {
+    SPARE,
     AWAITED,
     HOLDS,
     FAILED
@@ -34,14 +43,17 @@ final class Staging {
   private static final class Vote {
     final Part part;
     final byte[] request;
+    final List<String> voters;
     final Answer[] answers;
-    boolean anyFailed;
 
-    Vote(Part part, WriteId id) {
+    Vote(Part part, WriteId id, List<String> voters) {
+      this.voters = voters;
       this.part = part;
       request = new ReplicaRequest.Stage(id, part.batch()).encode(part.shard().id());
-      answers = new Answer[part.shard().voters().size()];
-      Arrays.fill(answers, Answer.AWAITED);
+      answers = new Answer[voters.size()];
+      // Every voter should have prepared a load before it commits.
+      int asked = part.batch().hasFiles() ? answers.length : part.shard().majority();
+      Arrays.setAll(answers, voter -> voter < asked ? Answer.AWAITED : Answer.SPARE);
     }
 
     int count(Answer wanted) {
@@ -55,6 +67,7 @@ final class Staging {
 
   private final Network network;
   private final Timers timers;
+  private final Laggards laggards;
   private final Layout layout;
   private final WriteId id;
   private final long deadlineMillis;
@@ -67,6 +80,7 @@ final class Staging {
   Staging(
       Network network,
       Timers timers,
+      Laggards laggards,
       SplitWrite write,
       WriteId id,
       long deadlineMillis,
@@ -74,10 +88,11 @@ final class Staging {
     this.answerMillis = answerMillis;
     this.network = network;
     this.timers = timers;
+    this.laggards = laggards;
     this.layout = write.layout();
     this.id = id;
     this.deadlineMillis = deadlineMillis;
-    write.parts().forEach(part -> votes.add(new Vote(part, id)));
+    write.parts().forEach(part -> votes.add(new Vote(part, id, laggards.order(part.shard()))));
     shardsShort = votes.size();
   }
 
@@ -96,15 +111,33 @@ final class Staging {
       staged.complete(List.of());
     }
     for (Vote vote : votes) {
-      for (int voter = 0; voter < vote.answers.length; voter++) {
-        ask(vote, voter);
-      }
+      voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
     }
+    timers.after(ASK_SPARES_MILLIS, () -> votes.forEach(this::askSpares));
     return staged;
   }
 
+  private synchronized List<Integer> voters(Vote vote, Answer answer) {
+    return IntStream.range(0, vote.answers.length)
+        .filter(voter -> vote.answers[voter] == answer)
+        .boxed()
+        .toList();
+  }
+
+  private void askSpares(Vote vote) {
+    List<Integer> spares;
+    synchronized (this) {
+      if (staged.isDone() || vote.count(Answer.HOLDS) >= vote.part.shard().majority()) {
+        return;
+      }
+      spares = voters(vote, Answer.SPARE);
+      spares.forEach(voter -> vote.answers[voter] = Answer.AWAITED);
+    }
+    spares.forEach(voter -> ask(vote, voter));
+  }
+
   private void ask(Vote vote, int voter) {
-    String node = vote.part.shard().voters().get(voter);
+    String node = vote.voters.get(voter);
     network
         .call(node, Service.REPLICA, vote.request, answerMillis)
         .thenApply(reply -> new Holder(vote.part.shard().id(), node, new Decoder(reply).number()))
@@ -128,7 +161,17 @@ final class Staging {
       }
       all = List.copyOf(holders);
     }
+    votes.forEach(this::noteLaggards);
     staged.complete(all);
+  }
+
+  /** Only voters that a spare has overtaken: when all are slow, another would do no better. */
+  private synchronized void noteLaggards(Vote vote) {
+    for (int voter = 0; voter < vote.part.shard().majority(); voter++) {
+      if (vote.answers[voter] != Answer.HOLDS && !vote.part.batch().hasFiles()) {
+        laggards.note(vote.voters.get(voter));
+      }
+    }
   }
 
   private void failed(Vote vote, int voter, HindsightException cause) {
@@ -136,12 +179,13 @@ final class Staging {
     boolean hopeless;
     synchronized (this) {
       vote.answers[voter] = Answer.FAILED;
-      vote.anyFailed = true;
+
       hopeless = vote.answers.length - vote.count(Answer.FAILED) < shard.majority();
     }
     if (hopeless) {
       staged.completeExceptionally(noMajority(layout, shard, cause));
     } else if (!staged.isDone()) {
+      askSpares(vote);
       // The voter that is still awaited may be paused, while this one is only restarting.
       timers.after(ASK_AGAIN_MILLIS, () -> askAgain(vote, voter));
     }
@@ -177,24 +221,16 @@ final class Staging {
       Shard shard = vote.part.shard();
       Link link = new Link(commit.version(), commit.previous().get(i), id);
       byte[] bare = new ReplicaRequest.Notice(link, null).encode(shard.id());
-      byte[] whole =
-          anyFailed(vote) || !shard.followers().isEmpty()
-              ? new ReplicaRequest.Notice(link, vote.part.batch()).encode(shard.id())
-              : bare;
+      byte[] whole = new ReplicaRequest.Notice(link, vote.part.batch()).encode(shard.id());
       for (int voter = 0; voter < vote.answers.length; voter++) {
-        network.tell(
-            shard.voters().get(voter), Service.REPLICA, hasFailed(vote, voter) ? whole : bare);
+        network.tell(vote.voters.get(voter), Service.REPLICA, mayLack(vote, voter) ? whole : bare);
       }
       shard.followers().forEach(follower -> network.tell(follower.node(), Service.REPLICA, whole));
     }
   }
 
-  private synchronized boolean anyFailed(Vote vote) {
-    return vote.anyFailed;
-  }
-
-  private synchronized boolean hasFailed(Vote vote, int voter) {
-    return vote.answers[voter] == Answer.FAILED;
+  private synchronized boolean mayLack(Vote vote, int voter) {
+    return vote.answers[voter] == Answer.FAILED || vote.answers[voter] == Answer.SPARE;
   }
 
   /** Frees the batches. Only for an id that is certain never to commit. */

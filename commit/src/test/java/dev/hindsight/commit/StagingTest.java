@@ -51,6 +51,7 @@ class StagingTest {
     new Staging(
             network,
             Timers.SYSTEM,
+            new Laggards(),
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
             0,

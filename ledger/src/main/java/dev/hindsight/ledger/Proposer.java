@@ -40,6 +40,9 @@ final class Proposer implements AutoCloseable {
 
   private static final long MAX_PACE_NANOS = 8_000_000;
 
+  /** So many commands pay for an entry, so the next waits no longer than they take to come. */
+  private static final int ENOUGH_COMMANDS = 32;
+
   private record Waiting(byte[] command, CompletableFuture<byte[]> receipt) {}
 
   private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COMMANDS);
@@ -73,6 +76,7 @@ final class Proposer implements AutoCloseable {
   }
 
   private void run() {
+    long lastBeganNanos = System.nanoTime();
     while (!closed) {
       List<Waiting> batch = new ArrayList<>();
       try {
@@ -87,9 +91,10 @@ final class Proposer implements AutoCloseable {
         queuedBytes.addAndGet(-bytes);
         commit(batch, bytes);
         if (bytes < BATCH_BYTES) {
-          long paceNanos = Math.min(MAX_PACE_NANOS, (batch.size() - 1) * PACE_NANOS_PER_COMMAND);
+          long paceNanos = paceNanos(batch.size(), beganNanos - lastBeganNanos);
           LockSupport.parkNanos(beganNanos + paceNanos - System.nanoTime());
         }
+        lastBeganNanos = beganNanos;
       } catch (InterruptedException | ExecutionException | IOException | RuntimeException failure) {
         fail(batch, failure.toString());
       }
@@ -98,6 +103,13 @@ final class Proposer implements AutoCloseable {
         waiting ->
             waiting.receipt.completeExceptionally(
                 new HindsightException(ErrorCode.NOT_READY, members.self() + " is stopping")));
+  }
+
+  /** The time from one entry to the next, if the last gathered so many commands in so long. */
+  private static long paceNanos(int commands, long gatheredNanos) {
+    return Math.min(
+        Math.min(MAX_PACE_NANOS, (commands - 1) * PACE_NANOS_PER_COMMAND),
+        gatheredNanos / commands * ENOUGH_COMMANDS);
   }
 
   private void commit(List<Waiting> batch, int bytes)

@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.replica.SimulatedCluster.Rule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -124,6 +125,30 @@ class ProtocolRulesTest {
           cluster.wipe("a");
           List.of("a", "b", "c", "f").forEach(cluster::start);
         });
+  }
+
+  @Test
+  void aSmallWriteIsSyncedByAMajorityOnlyAndASilentVoterDelaysJustOne() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    List<String> asked = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
+    cluster.simulator.lose =
+        message -> {
+          if (message.body() instanceof ReplicaRequest.Stage) {
+            asked.add(message.to());
+          }
+          return silent.contains(message.to());
+        };
+    for (int write = 0; write < 3; write++) {
+      CompletableFuture<Long> result = cluster.write("g0", 0);
+      cluster.simulator.run(100);
+      assertEquals(write + 1, result.resultNow());
+      assertEquals(write + 1, cluster.nodes.get("c").disk.applied());
+      silent.add("a");
+    }
+
+    assertEquals(List.of("a", "b", "a", "b", "c", "b", "c"), asked);
+    assertEquals(List.of(), cluster.violations());
   }
 
   @Test
