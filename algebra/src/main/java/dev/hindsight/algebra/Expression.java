@@ -1,9 +1,19 @@
 package dev.hindsight.algebra;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A SPARQL expression. */
 public sealed interface Expression permits Operand, Expression.Call, Expression.Exists {
+  /** The variables that it reads outside any EXISTS, with repeats. */
+  default IntStream slots() {
+    return switch (this) {
+      case Operand.Variable(int slot) -> IntStream.of(slot);
+      case Call call -> call.arguments.stream().flatMapToInt(Expression::slots);
+      default -> IntStream.empty();
+    };
+  }
+
   /**
    * An operator or function.
    *

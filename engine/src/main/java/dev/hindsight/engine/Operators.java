@@ -18,7 +18,7 @@ public final class Operators {
       case Plan.Match match -> new MatchOperator(match);
       case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern).counting(slot);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
-      case Plan.Filter(var condition) -> filter(Evaluator.compile(condition));
+      case Plan.Filter(var condition) -> new FilterOperator(condition);
       case Plan.Bind(var slot, var value) -> bind(slot, value);
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
       case Plan.Exists(var pattern, var origin, var mark) ->
@@ -40,17 +40,6 @@ public final class Operators {
           new WindowOperator(compile(input), offset, limit);
       case Plan.External(var operator) -> operator;
     };
-  }
-
-  private static Operator filter(Evaluator condition) {
-    return (run, input, sink) ->
-        input
-            .where(
-                row -> {
-                  run.spend(EXPRESSION_EFFORT);
-                  return condition.test(run, input.columns(), row);
-                })
-            .pushTo(sink);
   }
 
   private static Operator bind(int slot, Expression expression) {

@@ -7,6 +7,7 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
 final class OrderOperator implements Operator {
@@ -19,23 +20,32 @@ final class OrderOperator implements Operator {
   private final List<Algebra.SortKey> keys;
   private final List<Evaluator> evaluators;
   private final long needed;
+  private final boolean firstKeyRepeats;
+  private final int[] firstKeySlots;
 
   OrderOperator(Plan.Order order) {
     source = Operators.compile(order.input());
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
+    firstKeyRepeats = !keys.isEmpty() && Evaluator.isDeterministic(keys.getFirst().value());
+    firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     List<Batch> held = new ArrayList<>();
     long[] rows = {0};
+    Batch[] lastKept = {input.select(new int[0], 0)};
     long rowBytes = Table.bytes(input.columns().length / 2, 1);
     source.run(
         run,
         input,
-        batch -> {
+        offered -> {
+          Batch batch = contenders(run, offered, lastKept[0]);
+          if (batch.size() == 0) {
+            return true;
+          }
           held.add(batch);
           rows[0] += batch.size();
           run.reserve(rowBytes * batch.size());
@@ -43,6 +53,7 @@ final class OrderOperator implements Operator {
             Batch all = Buffer.concatenate(held);
             held.clear();
             held.add(all.select(sort(run, all), (int) needed));
+            lastKept[0] = held.getFirst();
             run.release(rowBytes * (rows[0] - needed));
             rows[0] = needed;
           }
@@ -66,6 +77,25 @@ final class OrderOperator implements Operator {
   @Override
   public void prefetch(Run run, Batch input) {
     source.prefetch(run, input);
+  }
+
+  /** The rows whose first key is no worse than that of the last row that a cut has kept. */
+  private Batch contenders(Run run, Batch batch, Batch kept) {
+    if (kept.size() == 0 || !firstKeyRepeats) {
+      return batch;
+    }
+    Evaluator key = evaluators.getFirst();
+    IntUnaryOperator against =
+        TermOrder.comparedWith(run.terms(), key.value(run, kept.columns(), kept.size() - 1));
+    int sign = keys.getFirst().descending() ? -1 : 1;
+    return batch.where(
+        row -> {
+          if (row % ShardRun.WARMED == 0) {
+            run.willRead(batch, firstKeySlots, row);
+          }
+          run.spend(EFFORT_TO_RANK);
+          return sign * against.applyAsInt(key.value(run, batch.columns(), row)) <= 0;
+        });
   }
 
   /** Sorts by each key in turn, looking at later keys only for ties among the rows needed. */

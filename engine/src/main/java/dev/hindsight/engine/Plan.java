@@ -107,5 +107,10 @@ public sealed interface Plan {
    */
   record Stage(Plan plan, int item, int[] dead, int anchor) {
     public static final int UNCOUNTED = -1;
+
+    /** A stage that is neither counted nor prefetched. */
+    public static Stage uncounted(Plan plan, int... dead) {
+      return new Stage(plan, UNCOUNTED, dead, Integer.MAX_VALUE);
+    }
   }
 }

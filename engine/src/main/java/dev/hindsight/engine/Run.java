@@ -43,6 +43,11 @@ public abstract class Run implements Scope {
   /** Called every few thousand rows: the time to stop, or to let other work run. */
   protected abstract void breathe();
 
+  /**
+   * Says that the terms of some slots will be read, for {@link ShardRun#WARMED} rows from one on.
+   */
+  protected void willRead(Batch batch, int[] slots, int from) {}
+
   /** The memory that this run's terms take. */
   protected abstract long termBytes();
 

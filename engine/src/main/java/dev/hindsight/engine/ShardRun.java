@@ -72,6 +72,18 @@ public abstract class ShardRun extends Run implements Terms {
     return strangers == null ? 0 : strangers.bytesUsed();
   }
 
+  @Override
+  protected final void willRead(Batch batch, int[] slots, int from) {
+    if (batch.size() - from >= MIN_WARMED) {
+      for (int slot : slots) {
+        int[] ids = batch.column(slot);
+        if (ids != null) {
+          view.warmReads(ids, from, Math.min(batch.size(), from + WARMED));
+        }
+      }
+    }
+  }
+
   /** Hears of each pattern that is looked up. */
   protected abstract void probing(int subject, int predicate, int object);
 

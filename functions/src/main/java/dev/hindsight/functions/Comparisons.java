@@ -2,6 +2,7 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The operators {@code =} and {@code <}. Null stands for a type error. */
@@ -51,6 +52,21 @@ final class Comparisons {
         yield (hasKnownValue(left) && hasKnownValue(right)) ? Boolean.FALSE : null;
       }
     };
+  }
+
+  /** IN: one equal candidate outweighs any error. */
+  static @Nullable Boolean isAmong(
+      @Nullable Term value, List<? extends @Nullable Term> candidates) {
+    Boolean result = false;
+    for (Term candidate : candidates) {
+      Boolean equal = (value == null || candidate == null) ? null : equal(value, candidate);
+      if (equal == null) {
+        result = null;
+      } else if (equal) {
+        return true;
+      }
+    }
+    return result;
   }
 
   static @Nullable Boolean less(Term left, Term right, boolean orEqual) {

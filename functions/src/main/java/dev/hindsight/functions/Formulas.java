@@ -6,6 +6,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Formula.Condition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions: the table from each function's name to its meaning. */
 final class Formulas {
+  private static final int MAX_UNHASHED = 8;
+
   private Formulas() {}
 
   private interface Unary {
@@ -38,12 +41,13 @@ final class Formulas {
       case Operand.Constant(Term term) -> _ -> term;
       case Operand.Parameter(int index) -> row -> row.scope().parameter(index);
       case Expression.Call(String function, List<Expression> arguments) ->
-          call(function, arguments.stream().map(Formulas::compile).toArray(Formula[]::new));
+          call(function, arguments);
       case Expression.Exists _ -> throw new IllegalArgumentException("EXISTS needs a plan");
     };
   }
 
-  private static Formula call(String function, Formula[] in) {
+  private static Formula call(String function, List<Expression> arguments) {
+    Formula[] in = arguments.stream().map(Formulas::compile).toArray(Formula[]::new);
     return switch (function) {
       case "&&" -> connective(in, false);
       case "||" -> connective(in, true);
@@ -54,8 +58,8 @@ final class Formulas {
       case "<=" -> relation(in, (left, right) -> Comparisons.less(left, right, true));
       case ">" -> relation(in, (left, right) -> Comparisons.less(right, left, false));
       case ">=" -> relation(in, (left, right) -> Comparisons.less(right, left, true));
-      case "in" -> member(in);
-      case "notin" -> not(member(in));
+      case "in" -> member(in, arguments);
+      case "notin" -> not(member(in, arguments));
       case "sameterm" -> relation(in, Term::equals);
       case "bound" -> (Condition) row -> in[0].id(row) != Terms.UNBOUND;
       case "if" -> choice(in);
@@ -84,7 +88,7 @@ final class Formulas {
       case "strlen" -> unary(in, Strings::length);
       case "substr" -> variadic(in, (_, values) -> Strings.substring(values));
       case "ucase" -> unary(in, term -> Strings.map(term, text -> text.toUpperCase(Locale.ROOT)));
-      case "lcase" -> unary(in, term -> Strings.map(term, text -> text.toLowerCase(Locale.ROOT)));
+      case "lcase" -> unary(in, Strings::lowerCase);
       case "strstarts" -> relation(in, Strings::startsWith);
       case "strends" -> relation(in, Strings::endsWith);
       case "contains" -> relation(in, Strings::contains);
@@ -128,21 +132,25 @@ final class Formulas {
     };
   }
 
-  private static Condition member(Formula[] in) {
+  private static Condition member(Formula[] in, List<Expression> arguments) {
+    Function<Row, List<@Nullable Term>> listed =
+        row -> {
+          List<@Nullable Term> terms = new ArrayList<>(in.length);
+          for (int i = 1; i < in.length; i++) {
+            terms.add(in[i].term(row));
+          }
+          return terms;
+        };
+    if (in.length <= MAX_UNHASHED
+        || !arguments.stream()
+            .skip(1)
+            .allMatch(it -> it instanceof Operand && !(it instanceof Operand.Variable))) {
+      return row -> Comparisons.isAmong(in[0].term(row), listed.apply(row));
+    }
     return row -> {
       Term value = in[0].term(row);
-      Boolean result = false;
-      for (int i = 1; i < in.length; i++) {
-        Term candidate = in[i].term(row);
-        Boolean equal =
-            (value == null || candidate == null) ? null : Comparisons.equal(value, candidate);
-        if (equal == null) {
-          result = null;
-        } else if (equal) {
-          return true;
-        }
-      }
-      return result;
+      Members members = row.scope().local(listed, () -> new Members(listed.apply(row)));
+      return value == null ? null : Comparisons.isAmong(value, members.candidates(value));
     };
   }
 

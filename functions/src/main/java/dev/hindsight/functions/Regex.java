@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -19,7 +21,7 @@ final class Regex {
   private final @Nullable Pattern pattern;
 
   /** The pattern, if it is plain ASCII text that a substring search can find. */
-  private final @Nullable String words;
+  private final byte @Nullable [] words;
 
   private final boolean ignoresCase;
 
@@ -30,7 +32,10 @@ final class Regex {
     pattern = strings ? XpathRegex.compile(source.text(), flags.text()) : null;
     ignoresCase = flags.text().contains("i");
     boolean plain = PLAIN_WORDS.matcher(source.text()).matches() && !flags.text().contains("x");
-    words = plain ? folded(source.text()) : null;
+    words =
+        plain
+            ? (ignoresCase ? source.text().toLowerCase(Locale.ROOT) : source.text()).getBytes(UTF_8)
+            : null;
   }
 
   boolean isFor(Term otherSource, Term otherFlags) {
@@ -42,12 +47,14 @@ final class Regex {
     if (regex.pattern == null || !Strings.isString(values[0])) {
       return null;
     }
-    String text = values[0].text();
-    boolean ascii = text.length() == values[0].bytes().length - Strings.start(values[0]);
-    return Term.bool(
-        (regex.words != null && ascii)
-            ? regex.folded(text).contains(regex.words)
-            : find(regex.pattern.matcher(new WatchedText(text, row.scope()))));
+    if (regex.words != null) {
+      boolean found = Strings.occursIn(values[0], regex.words, 0, regex.ignoresCase);
+      // Some letters outside ASCII, such as the Kelvin sign, are another case of one inside it.
+      if (found || !regex.ignoresCase || Strings.isAscii(values[0])) {
+        return Term.bool(found);
+      }
+    }
+    return Term.bool(find(regex.pattern.matcher(new WatchedText(values[0].text(), row.scope()))));
   }
 
   static @Nullable Term replace(Row row, Term[] values) {
@@ -108,10 +115,6 @@ final class Regex {
       }
       Strings.checkLength(into.length());
     }
-  }
-
-  private String folded(String text) {
-    return ignoresCase ? text.toLowerCase(Locale.ROOT) : text;
   }
 
   private static boolean find(Matcher matcher) {

@@ -5,6 +5,7 @@ import dev.hindsight.core.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The order of ORDER BY. */
 public final class TermOrder {
@@ -12,6 +13,22 @@ public final class TermOrder {
 
   /** One distinct term, and its run of places in the rows sorted by id. */
   private record Run(SortKey key, int start, int end) {}
+
+  /** Compares any id with one: negative, zero or positive. */
+  public static IntUnaryOperator comparedWith(Terms terms, int fixed) {
+    if (fixed == Terms.UNBOUND) {
+      return id -> id == Terms.UNBOUND ? 0 : 1;
+    }
+    SortKey key = SortKey.of(terms.term(fixed));
+    Slice slice = new Slice();
+    return id -> {
+      if (id == Terms.UNBOUND) {
+        return -1;
+      }
+      terms.read(id, slice);
+      return SortKey.of(slice.toTerm()).compareTo(key);
+    };
+  }
 
   /**
    * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and

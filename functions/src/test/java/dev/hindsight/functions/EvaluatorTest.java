@@ -12,6 +12,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.TermKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,51 @@ class EvaluatorTest {
         IntStream.range(0, written.length).<Expression>mapToObj(Operand.Variable::new).toList();
     String name = function.replace("xsd:", TermKind.XSD);
     return Evaluator.compile(new Expression.Call(name, variables)).value(scope, columns, 0);
+  }
+
+  @Test
+  void aHashedListAgreesWithComparingEach() {
+    List<String> terms =
+        List.of(
+            "<urn:a>",
+            "<urn:b>",
+            "'a'",
+            "'b'",
+            "'a'@en",
+            "1",
+            "01",
+            "1.0",
+            "0",
+            "0.00",
+            "0.1",
+            "2",
+            "100",
+            "1e0",
+            "1e2",
+            "'0.1'^^xsd:float",
+            "'NaN'^^xsd:double",
+            "'2'^^xsd:byte",
+            "'x'^^xsd:integer",
+            "'1'^^<urn:t>",
+            "true",
+            "'2020-01-01'^^xsd:date");
+    Random random = new Random(1);
+    for (int i = 0; i < 5000; i++) {
+      List<String> few = random.ints(4, 0, terms.size()).mapToObj(terms::get).toList();
+      List<String> written =
+          Stream.concat(
+                  Stream.of(terms.get(i % terms.size())),
+                  random.ints(12, 0, few.size()).mapToObj(few::get))
+              .toList();
+      List<Expression> constants =
+          written.stream()
+              .<Expression>map(it -> new Operand.Constant(scope.terms().term(scope.id(it))))
+              .toList();
+      assertEquals(
+          evaluate("in", String.join(" ; ", written)),
+          Evaluator.compile(new Expression.Call("in", constants)).value(scope, new int[0][], 0),
+          written::toString);
+    }
   }
 
   @ParameterizedTest
@@ -72,6 +118,14 @@ class EvaluatorTest {
           contains -> 'abc' ; 'b'@en -> error
           regex -> 'a\\n' ; 'a$' -> false
           regex -> 'Warfarin'@en ; 'FAR' ; 'i' -> true
+          regex -> 'Warfarin'@en ; 'FAR' -> false
+          regex -> 'a'@en ; 'en' ; 'i' -> false
+          regex -> '5 \\u212A' ; '5 k' ; 'i' -> true
+          regex -> '' ; '' -> true
+          contains -> 'caf\\u00E9'@fr ; 'f\\u00E9'@fr -> true
+          contains -> 'ab'@en ; 'n' -> false
+          lcase -> 'AZ[@'@en-GB -> 'az[@'@en-GB
+          lcase -> '\\u00C9A' -> '\\u00E9a'
           regex -> 'e' ; '[a-z-[aeiou]]' -> false
           regex -> 'f]' ; '^[a-z-[aeiou]][\\\\]]$' -> true
           regex -> 'a' ; '(' -> error

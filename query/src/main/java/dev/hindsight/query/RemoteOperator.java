@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 final class RemoteOperator implements Operator {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int MIN_PAGE_ROWS = 16;
+  private static final int BRIEF_TURNS = 8;
 
   /**
    * A request, the numbers of its keys, and whether rows like its own may come from another store.
@@ -81,7 +82,7 @@ final class RemoteOperator implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    ask((QueryRun) run, memory(run), input, -1L, true);
+    ask((QueryRun) run, memory(run, input), input, -1L, true);
   }
 
   @Override
@@ -90,7 +91,7 @@ final class RemoteOperator implements Operator {
   }
 
   private boolean join(QueryRun run, Batch input, long stores, boolean covered, Sink sink) {
-    Memory memory = memory(run);
+    Memory memory = memory(run, input);
     Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores, covered));
     Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
     List<Sent> pending = memory.pending;
@@ -99,18 +100,10 @@ final class RemoteOperator implements Operator {
       memory.unreadKeys = 0;
       return memory.rows.join(run, keyed, unkeyed);
     }
-    // Replicas cut pages by time as well as by size, so a short answer may still take several.
-    List<List<Page>> pages = new ArrayList<>(pending.size());
+    List<List<Page>> pages = firstPages(run, pending);
     boolean complete = true;
-    for (Sent sent : pending) {
-      List<Page> own = new ArrayList<>(1);
-      int rows = 0;
-      do {
-        own.add(nextPage(run, sent, firstPageRows(run)));
-        rows += own.getLast().rows();
-      } while (!own.getLast().isLast() && rows < firstPageRows(run) && own.size() < 8);
+    for (List<Page> own : pages) {
       complete &= own.getLast().isLast();
-      pages.add(own);
     }
     if (!complete) {
       forget(run, memory);
@@ -125,15 +118,56 @@ final class RemoteOperator implements Operator {
     return memory.rows.join(run, keyed, unkeyed);
   }
 
-  private Memory memory(Run run) {
+  /**
+   * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
+   * size, so a short answer may take many. They are asked for in turn, so that all shards work.
+   */
+  private List<List<Page>> firstPages(QueryRun run, List<Sent> calls) {
+    int full = firstPageRows(run);
+    // With this many rows in hand from one shard, slower ones are waited for only briefly.
+    int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
+    List<List<Page>> pages = new ArrayList<>(calls.size());
+    calls.forEach(_ -> pages.add(new ArrayList<>(1)));
+    int[] rows = new int[calls.size()];
+    int most = 0;
+    boolean more = true;
+    for (int turn = 0; more && (turn < BRIEF_TURNS || most < enough); turn++) {
+      more = false;
+      for (int i = 0; i < rows.length; i++) {
+        if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
+          Page page = nextPage(run, calls.get(i), full);
+          pages.get(i).add(page);
+          rows[i] += page.rows();
+          most = Math.max(most, rows[i]);
+          if (rows[i] < full && !page.isLast()) {
+            calls.get(i).call.readAhead(full);
+            more = true;
+          }
+        }
+      }
+    }
+    return pages;
+  }
+
+  private Memory memory(Run run, Batch input) {
     Memory memory = run.local(this, Memory::new);
     if (memory.pending.isEmpty()
-        && memory.rows.size() + memory.keys.size() > 8 * run.batchRows()
+        && (memory.rows.size() + memory.keys.size() > 8 * run.batchRows()
+            || isInTheWay(memory, input))
         && fragment.keys().length > 0) {
       forget(run, memory);
       return run.local(this, Memory::new);
     }
     return memory;
+  }
+
+  /** A few new keys, as on each level of a deep path, are not worth indexing all old rows again. */
+  private boolean isInTheWay(Memory memory, Batch input) {
+    if (memory.rows.size() < 16L * input.size() + 256) {
+      return false;
+    }
+    int[][] columns = input.columns(fragment.keys());
+    return IntStream.range(0, input.size()).allMatch(row -> memory.keys.find(columns, row) < 0);
   }
 
   private void forget(Run run, Memory memory) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,39 @@ class QueryEngineTest {
       inner += " ?d :p ?x" + i + " { FILTER(!BOUND(?x" + i + ")) }";
     }
     return "SELECT ?d { ?d :p ?n" + optionals + " FILTER EXISTS {" + inner + " } }";
+  }
+
+  @Test
+  void eachShardSendsOnlyItsBestRows() {
+    for (int store = 0; store < 2; store++) {
+      insert(
+          store,
+          IntStream.range(0, 40_000)
+              .mapToObj(i -> "s" + i + " p " + i * 7919L % 20_000)
+              .toArray(String[]::new));
+    }
+    List<RunStats> stats = new ArrayList<>();
+    QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
+    assertEquals(
+        Stream.of(19_999, 19_998, 19_998).map(value -> List.of(Term.integer(value))).toList(),
+        stores.select(
+            engine, PREFIX + "SELECT ?v { ?s :p ?v } ORDER BY DESC(?v) OFFSET 1 LIMIT 3", stats));
+    assertTrue(stats.getFirst().work().cells() <= 3 * 4 * 2, stats::toString);
+    assertEquals(
+        List.of("s20000"),
+        text(stores.select(PREFIX + "SELECT ?s { ?s :p ?v } ORDER BY ?v DESC(?s) LIMIT 1")));
+  }
+
+  @Test
+  void aLongListOfIrisIsLookedUpOrHashed() {
+    insert(0, "a p b", "a p c", "d p b");
+    String list =
+        IntStream.range(0, 40)
+            .mapToObj(i -> ":x" + i % 30)
+            .collect(Collectors.joining(", ", "(:b, :b, ", ")"));
+    check("SELECT ?s { ?s :p ?o FILTER(?o IN " + list + ") }", "a", "d");
+    check("SELECT ?o { :a :p ?o FILTER(?o NOT IN " + list + ") }", "c");
+    check("SELECT ?s ?o { ?s :p :c OPTIONAL { ?s :p ?o FILTER(?o IN " + list + ") } }", "a b");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,9 +40,11 @@ final class FilterSeeds {
     };
   }
 
+  /** Takes out of the conditions each long list that it has made needless. */
   Algebra seed(Algebra input, List<Expression> conditions) {
     Algebra result = input;
-    for (Expression condition : conditions) {
+    for (Iterator<Expression> each = conditions.iterator(); each.hasNext(); ) {
+      Expression condition = each.next();
       Set<Operand.Variable> variables = new HashSet<>();
       Set<Operand.Parameter> constants = new LinkedHashSet<>();
       if (lists(condition, variables, constants) && variables.size() == 1) {
@@ -50,6 +53,10 @@ final class FilterSeeds {
           List<List<Operand>> rows = constants.stream().map(List::<Operand>of).toList();
           result =
               joinedDeeply(result, variable, new Algebra.Values(List.of(variable.slot()), rows));
+          // A short list stays a filter too, for plans that reach the variable another way.
+          if (rows.size() > Patterns.MAX_EXACT_ROWS) {
+            each.remove();
+          }
         }
       }
     }

@@ -151,7 +151,7 @@ class FastPathFuzzTest {
     for (int i = 0; i < CASES; i++) {
       String text = draw(QUERIES);
       cache.parse(text, Queries.DEFAULT_BASE);
-ParsedQuery fast = cache.parse(text, Queries.DEFAULT_BASE);
+      ParsedQuery fast = cache.parse(text, Queries.DEFAULT_BASE);
       if (fast != null) {
         answered++;
         ParsedQuery full =

@@ -149,10 +149,8 @@ final class FragmentRun extends ShardRun {
     int[][] cell = new int[1][];
     sentTerms.expect(batch.size() * outputs.length);
     for (int row = 0; row < batch.size(); row++) {
-      if (row % WARMED == 0 && batch.size() - row >= MIN_WARMED) {
-        for (int i = 1; i < columns.length; i++) {
-          view().warmReads(columns[i], row, Math.min(batch.size(), row + WARMED));
-        }
+      if (row % WARMED == 0) {
+        willRead(batch, outputs, row);
       }
       if (fragment.distinct() && isRepeat(columns, row)) {
         continue;

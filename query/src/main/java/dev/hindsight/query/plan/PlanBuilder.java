@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import static dev.hindsight.engine.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
@@ -7,10 +8,10 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns choices into a plan for one catalog: it forms fragments, and drops what nothing reads. */
@@ -28,30 +29,8 @@ public final class PlanBuilder {
   /** A plan, and the width of its batches. */
   public record Built(Plan plan, int slots) {}
 
-  /** What is bound at some point. If {@code unit}, the input is the one empty row, once. */
-  private record Bound(Slots certain, Slots possible, boolean unit) {
-    static final Bound NOTHING = new Bound(Slots.NONE, Slots.NONE, true);
-
-    static Bound only(int slot) {
-      return new Bound(Slots.NONE.with(slot), Slots.NONE.with(slot), false);
-    }
-
-    Bound after(Item item) {
-      return new Bound(
-          certain.plus(item.variables().certain()),
-          possible.plus(item.variables().possible()),
-          false);
-    }
-
-    Bound without(Slots slots) {
-      return new Bound(certain.minus(slots), possible.minus(slots), false);
-    }
-  }
-
-  /** Moves that make one stage: a fragment if there is a site, else one item at the gateway. */
-  private record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {}
-
-  private static final int[] NONE_DEAD = {};
+  /** Under a longer LIMIT, shards do not sort. */
+  private static final long MAX_BEST_ROWS = 10_000;
 
   private final Outline outline;
   private final Choices choices;
@@ -86,7 +65,7 @@ public final class PlanBuilder {
   }
 
   private Plan block(Block block, Bound entry, Demand demand) {
-    Slots hidden = block.hidden().and(entry.possible);
+    Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
       return stages(block, parts(block, entry), demand);
     }
@@ -94,11 +73,11 @@ public final class PlanBuilder {
     List<Plan.Stage> merges = new ArrayList<>();
     for (int slot : hidden.toArray()) {
       int aside = slots++;
-      stages.add(stage(new Plan.Bind(aside, new Operand.Variable(slot)), slot));
-      merges.add(stage(new Plan.Bind(slot, new Operand.Variable(aside)), aside));
+      stages.add(uncounted(new Plan.Bind(aside, new Operand.Variable(slot)), slot));
+      merges.add(uncounted(new Plan.Bind(slot, new Operand.Variable(aside)), aside));
     }
     stages.add(
-        stage(
+        uncounted(
             stages(
                 block,
                 parts(block, entry.without(hidden)),
@@ -108,41 +87,8 @@ public final class PlanBuilder {
   }
 
   private List<Part> parts(Block block, Bound entry) {
-    List<Choices.Move> moves = choices.blocks().get(block.id());
-    List<Part> parts = new ArrayList<>();
-    Slots placed = Slots.NONE;
-    Bound bound = entry;
-    Site open = null;
-    for (Choices.Move move : moves) {
-      Item item = block.items().get(move.position());
-      if (placed.has(move.position())
-          || !placed.containsAll(item.after())
-          || !bound.certain.containsAll(item.needs())
-          || !Planner.methods(item, bound.certain, bound.possible).contains(move.method())) {
-        throw new IllegalArgumentException(
-            "these choices are not legal for shape " + outline.shape().id());
-      }
-      boolean whole = Planner.sendsAll(item, move.method());
-      Site longer =
-          open == null || !whole ? null : open.extend(item, bound.certain, bound.possible, sources);
-      if (longer != null) {
-        parts.getLast().moves.add(move);
-        open = longer;
-      } else {
-        boolean travels =
-            shipped == null && (mode == Mode.FRAGMENTS || item.operation() instanceof Pattern);
-        Site site = travels ? Site.start(item, bound.certain, sources) : null;
-        parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
-        open = mode == Mode.FRAGMENTS && whole ? site : null;
-      }
-      placed = placed.with(move.position());
-      bound = bound.after(item);
-    }
-    if (moves.size() != block.items().size()) {
-      throw new IllegalArgumentException(
-          "these choices leave out items of shape " + outline.shape().id());
-    }
-    return parts;
+    return Part.cut(
+        block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
   private Plan stages(Block block, List<Part> parts, Demand demand) {
@@ -151,58 +97,48 @@ public final class PlanBuilder {
     Slots live = demand.live();
     for (int at = parts.size() - 1; at >= 0; at--) {
       Part part = parts.get(at);
-      Slots mentioned = mentioned(block, part);
+      Slots mentioned = part.mentioned(block);
       Demand own =
-          part.before.unit
+          part.before().unit()
               ? new Demand(live, distinct, demand.rows(), demand.forgets())
               : Demand.all(live, distinct);
-      Choices.Move first = part.moves.getFirst();
+      Choices.Move first = part.moves().getFirst();
       Item item = block.items().get(first.position());
       Plan plan =
-          part.site == null
-              ? item(item, first.method(), part.before, own)
-              : remote(block, part, part.site, own);
+          part.site() == null
+              ? item(item, first.method(), part.before(), own)
+              : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
               plan,
-              part.moves.size() == 1 ? item.id() : Plan.Stage.UNCOUNTED,
+              part.moves().size() == 1 ? item.id() : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
-              anchor(block, parts, at));
+              shipped == null && mode == Mode.FRAGMENTS ? Part.anchor(block, parts, at) : at);
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
   }
 
-  /** The earliest stage whose input already has this one's keys, and not many more of them. */
-  private int anchor(Block block, List<Part> parts, int at) {
-    Part part = parts.get(at);
-    Item item = block.items().get(part.moves.getFirst().position());
-    double rows = part.moves.getFirst().rows();
-    if (shipped != null || mode != Mode.FRAGMENTS || item.isEager() || rows < 0.3) {
-      return at;
-    }
-    Slots keys = Planner.keys(item, part.moves.getFirst().method(), part.before.possible);
-    for (int earlier = 0; earlier < at; earlier++) {
-      if (parts.get(earlier).before.certain.containsAll(keys)
-          && parts.get(earlier).moves.getFirst().rows() <= 2 * rows + 32) {
-        return earlier;
-      }
-    }
-    return at;
-  }
-
-  private Plan remote(Block block, Part part, Site site, Demand demand) {
-    Choices.Move first = part.moves.getFirst();
+  /**
+   * The plan of a part that travels.
+   *
+   * @param best makes each shard send only its first rows in some order; null for all rows
+   */
+  private Plan remote(
+      Block block, Part part, Site site, Demand demand, @Nullable UnaryOperator<Plan> best) {
+    Choices.Move first = part.moves().getFirst();
     Item item = block.items().get(first.position());
     if (mode == Mode.OVERLAY && item.operation() instanceof Pattern pattern) {
-      return overlay(pattern);
+      int own = slots;
+      slots += OverlayPlan.SLOTS;
+      return OverlayPlan.of(pattern, own, keySlot, sources.layout().allStores(), leaves);
     }
-    Slots keys = Planner.keys(item, first.method(), part.before.possible);
-    Slots settled = keys.and(part.before.certain);
+    Slots keys = Planner.keys(item, first.method(), part.before().possible());
+    Slots settled = keys.and(part.before().certain());
     Slots bindable = Slots.NONE;
     List<Part> inner = new ArrayList<>();
     Bound bound = new Bound(settled, keys, keys.isEmpty());
-    for (Choices.Move move : part.moves) {
+    for (Choices.Move move : part.moves()) {
       inner.add(new Part(List.of(move), null, bound));
       bound = bound.after(block.items().get(move.position()));
       bindable = bindable.plus(block.items().get(move.position()).variables().possible());
@@ -210,79 +146,53 @@ public final class PlanBuilder {
     // A triple held by two stores counts once, which can only be seen from all of its terms.
     boolean overlaps = Long.bitCount(site.stores()) > 1 && !demand.distinct();
     Slots outputs =
-        (overlaps ? bindable : bindable.and(demand.live().plus(part.before.possible)))
+        (overlaps ? bindable : bindable.and(demand.live().plus(part.before().possible())))
             .minus(settled);
 
     shipped = Slots.NONE;
     Demand wanted = Demand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
-            ? item(item, first.method(), inner.getFirst().before, wanted)
+            ? item(item, first.method(), inner.getFirst().before(), wanted)
             : stages(block, inner, wanted);
     Fragment fragment =
         new Fragment(
-            plan,
+            best == null ? plan : best.apply(plan),
             slots + 1,
             outline.items(),
             requireNonNull(shipped).toArray(),
             keys.toArray(),
             outputs.toArray(),
-            demand.distinct() && !outputs.containsAll(bindable.minus(settled)));
+            // A shard cannot be asked later whether a row is among its best, so repeats are dropped
+            // here.
+            best != null
+                ? overlaps || demand.distinct()
+                : demand.distinct() && !outputs.containsAll(bindable.minus(settled)));
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
-    return new Plan.External(
-        leaves.remote(
-            new Leaves.Dispatch(
-                fragment,
-                site.stores(),
-                route,
-                keySlot,
-                inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
-                demand.rows(),
-                demand.forgets())));
-  }
-
-  private Plan overlay(Pattern pattern) {
-    List<Operand> places = pattern.places();
-    int[] quad = IntStream.range(slots, slots + 4).toArray();
-    slots += quad.length;
-    List<Operand> copies = Arrays.stream(quad).<Operand>mapToObj(Operand.Variable::new).toList();
-    Pattern stored = new Pattern(copies.get(0), copies.get(1), copies.get(2), copies.get(3));
-    Fragment fragment =
-        new Fragment(stored.match(false), slots + 1, 0, new int[0], quad, quad, false);
-    List<Plan.Stage> stages = new ArrayList<>();
-    for (int i = 0; i < places.size(); i++) {
-      stages.add(stage(new Plan.Bind(quad[i], places.get(i))));
-    }
-    var dispatch =
-        new Leaves.Dispatch(
-            fragment,
-            sources.layout().allStores(),
-            stored,
-            keySlot,
-            Plan.Stage.UNCOUNTED,
-            Long.MAX_VALUE,
-            false);
-    stages.add(
-        stage(new Plan.External(leaves.overlay(dispatch, pattern.graph() != null, slots++))));
-    for (int i = 0; i < places.size(); i++) {
-      if (places.get(i) instanceof Operand.Variable(int slot)) {
-        stages.add(stage(new Plan.Bind(slot, copies.get(i))));
-      }
-    }
-    stages.add(stage(new Plan.Sequence(List.of()), quad));
-    return new Plan.Sequence(stages);
+    Plan sent =
+        new Plan.External(
+            leaves.remote(
+                new Leaves.Dispatch(
+                    fragment,
+                    site.stores(),
+                    route,
+                    keySlot,
+                    inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
+                    demand.rows(),
+                    demand.forgets())));
+    return best != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, Demand demand) {
-    Bound many = new Bound(bound.certain, bound.possible, false);
+    Bound many = new Bound(bound.certain(), bound.possible(), false);
     Demand all = Demand.all(demand.live(), demand.distinct());
     return switch (item.operation()) {
       case Pattern pattern -> {
         pattern.places().forEach(this::noted);
         yield pattern.match(
             demand.distinct()
-                && !demand.live().meets(item.variables().possible().minus(bound.certain)));
+                && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
       case Operation.Walk walk -> walk(walk, method);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
@@ -310,14 +220,14 @@ public final class PlanBuilder {
         yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
       }
       case Operation.Subquery subquery -> {
-        Slots visible = item.variables().possible().and(demand.live().plus(bound.possible));
+        Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
         if (!subquery.substituted().isEmpty()) {
           yield new Plan.Correlated(
               subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
               subquery.substituted().toArray(),
               visible.toArray());
         }
-        yield bound.unit
+        yield bound.unit()
             ? subquery(
                 subquery,
                 0,
@@ -355,7 +265,36 @@ public final class PlanBuilder {
           case Algebra.Project _ -> needed;
           default -> Long.MAX_VALUE;
         };
-    return Modifiers.apply(modifier, subquery(subquery, depth + 1, below, neededBelow), needed);
+    Plan best =
+        modifier instanceof Algebra.Order order && needed <= MAX_BEST_ROWS
+            ? bestOfEachShard(subquery, order, below, needed)
+            : null;
+    return Modifiers.apply(
+        modifier, best != null ? best : subquery(subquery, depth + 1, below, neededBelow), needed);
+  }
+
+  /** The body of a subquery, sorted and cut in each shard; null unless it is one fragment. */
+  private @Nullable Plan bestOfEachShard(
+      Operation.Subquery subquery, Algebra.Order order, Demand demand, long needed) {
+    List<Expression> keys = Modifiers.expressions(order);
+    if (mode != Mode.FRAGMENTS
+        || !subquery.substituted().isEmpty()
+        || !keys.stream().allMatch(Evaluator::isDeterministic)) {
+      return null;
+    }
+    List<Part> parts = parts(subquery.body(), Bound.NOTHING);
+    Site site = parts.size() == 1 ? parts.getFirst().site() : null;
+    return site == null
+        ? null
+        : remote(
+            subquery.body(),
+            parts.getFirst(),
+            site,
+            demand,
+            plan -> {
+              keys.forEach(this::noted);
+              return Modifiers.apply(order, plan, needed);
+            });
   }
 
   private Plan walk(Operation.Walk walk, Choices.Method method) {
@@ -370,32 +309,33 @@ public final class PlanBuilder {
           new Plan.Distinct(
               block(walk.starts(), Bound.NOTHING, Demand.all(Slots.of(origin), true)),
               new int[] {from});
-      stages.add(stage(new Plan.HashJoin(starts, new int[] {from})));
-      stages.add(stage(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
-    } else if (walk.checks(path.subject())) {
-      stages.add(stage(new Plan.Bind(from, path.subject())));
+      stages.add(uncounted(new Plan.HashJoin(starts, new int[] {from})));
       stages.add(
-          stage(
+          uncounted(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
+    } else if (walk.checks(path.subject())) {
+      stages.add(uncounted(new Plan.Bind(from, path.subject())));
+      stages.add(
+          uncounted(
               exists(
                   block(walk.membership(), Bound.only(from), Demand.all(Slots.NONE, true)),
                   slots++,
                   true),
               from));
     }
-    stages.add(stage(new Plan.Bind(start, noted(path.subject()))));
-    stages.add(stage(new Plan.Bind(end, noted(path.object()))));
+    stages.add(uncounted(new Plan.Bind(start, noted(path.subject()))));
+    stages.add(uncounted(new Plan.Bind(end, noted(path.object()))));
     Plan step =
         block(
             walk.step(),
             Bound.only(path.from()),
             Demand.all(Slots.NONE.with(path.from()).with(path.to()), true));
     stages.add(
-        stage(
+        uncounted(
             new Plan.Closure(
                 start, end, step, path.from(), path.to(), path.reflexive(), path.transitive()),
             start));
     stages.add(
-        stage(
+        uncounted(
             path.object() instanceof Operand.Variable(int slot)
                 ? new Plan.Bind(slot, new Operand.Variable(end))
                 : new Plan.Sequence(List.of()),
@@ -411,8 +351,8 @@ public final class PlanBuilder {
     Expression marked = new Operand.Variable(mark);
     return new Plan.Sequence(
         List.of(
-            stage(exists),
-            stage(
+            uncounted(exists),
+            uncounted(
                 new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
   }
 
@@ -424,16 +364,5 @@ public final class PlanBuilder {
       call.arguments().forEach(this::noted);
     }
     return expression;
-  }
-
-  private static Slots mentioned(Block block, Part part) {
-    return part.moves.stream()
-        .map(move -> block.items().get(move.position()).variables().mentioned())
-        .reduce(Slots.NONE, Slots::plus);
-  }
-
-  private static Plan.Stage stage(Plan plan, int... dead) {
-    return new Plan.Stage(
-        plan, Plan.Stage.UNCOUNTED, dead.length == 0 ? NONE_DEAD : dead, Integer.MAX_VALUE);
   }
 }

@@ -1,0 +1,21 @@
+package dev.hindsight.query.plan;
+
+/** What is bound at some point. If {@code unit}, the input is the one empty row, once. */
+record Bound(Slots certain, Slots possible, boolean unit) {
+  static final Bound NOTHING = new Bound(Slots.NONE, Slots.NONE, true);
+
+  static Bound only(int slot) {
+    return new Bound(Slots.NONE.with(slot), Slots.NONE.with(slot), false);
+  }
+
+  Bound after(Item item) {
+    return new Bound(
+        certain.plus(item.variables().certain()),
+        possible.plus(item.variables().possible()),
+        false);
+  }
+
+  Bound without(Slots slots) {
+    return new Bound(certain.minus(slots), possible.minus(slots), false);
+  }
+}

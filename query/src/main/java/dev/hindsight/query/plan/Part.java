@@ -1,0 +1,80 @@
+package dev.hindsight.query.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Moves that make one stage: a fragment if there is a site, else one item at the gateway. */
+record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
+  /**
+   * Cuts a block's moves into parts, and throws if they are not legal.
+   *
+   * @param mode null inside a fragment, from where nothing travels further
+   */
+  static List<Part> cut(
+      Block block,
+      List<Choices.Move> moves,
+      Bound entry,
+      Sources sources,
+      PlanBuilder.@Nullable Mode mode) {
+    List<Part> parts = new ArrayList<>();
+    Slots placed = Slots.NONE;
+    Bound bound = entry;
+    Site open = null;
+    for (Choices.Move move : moves) {
+      Item item = block.items().get(move.position());
+      if (placed.has(move.position())
+          || !placed.containsAll(item.after())
+          || !bound.certain().containsAll(item.needs())
+          || !Planner.methods(item, bound.certain(), bound.possible()).contains(move.method())) {
+        throw new IllegalArgumentException("these choices are not legal for the shape");
+      }
+      boolean whole = Planner.sendsAll(item, move.method());
+      Site longer =
+          open == null || !whole
+              ? null
+              : open.extend(item, bound.certain(), bound.possible(), sources);
+      if (longer != null) {
+        parts.getLast().moves.add(move);
+        open = longer;
+      } else {
+        boolean travels =
+            mode != null
+                && (mode == PlanBuilder.Mode.FRAGMENTS || item.operation() instanceof Pattern);
+        Site site = travels ? Site.start(item, bound.certain(), sources) : null;
+        parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
+        open = mode == PlanBuilder.Mode.FRAGMENTS && whole ? site : null;
+      }
+      placed = placed.with(move.position());
+      bound = bound.after(item);
+    }
+    if (moves.size() != block.items().size()) {
+      throw new IllegalArgumentException("these choices leave out items of the shape");
+    }
+    return parts;
+  }
+
+  /** The earliest stage whose input already has this one's keys, and not many more of them. */
+  static int anchor(Block block, List<Part> parts, int at) {
+    Part part = parts.get(at);
+    Item item = block.items().get(part.moves.getFirst().position());
+    double rows = part.moves.getFirst().rows();
+    if (item.isEager() || rows < 0.3) {
+      return at;
+    }
+    Slots keys = Planner.keys(item, part.moves.getFirst().method(), part.before.possible());
+    for (int earlier = 0; earlier < at; earlier++) {
+      if (parts.get(earlier).before.certain().containsAll(keys)
+          && parts.get(earlier).moves.getFirst().rows() <= 2 * rows + 32) {
+        return earlier;
+      }
+    }
+    return at;
+  }
+
+  Slots mentioned(Block block) {
+    return moves.stream()
+        .map(move -> block.items().get(move.position()).variables().mentioned())
+        .reduce(Slots.NONE, Slots::plus);
+  }
+}
