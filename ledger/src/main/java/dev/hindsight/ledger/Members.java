@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's nodes as one caller reaches them. Thread-safe. */
@@ -35,6 +36,10 @@ final class Members {
 
   String self() {
     return network.self();
+  }
+
+  @Nullable ScheduledExecutorService sideLoop() {
+    return network.sideLoop();
   }
 
   List<String> names() {

@@ -1,6 +1,6 @@
 package dev.hindsight.ledger;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import java.util.ArrayList;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves any number of waiting callers with one {@link ReadRound} at a time. A round runs on the
- * loop of one of its waiters, and none runs while nobody waits. Thread-safe.
+ * side loop, or else on the loop of one of its waiters, and none runs while nobody waits.
+ * Thread-safe.
  */
 final class Snapshots {
   private final Members members;
@@ -57,7 +58,8 @@ final class Snapshots {
     return snapshot;
   }
 
-  private void beginSoon(ScheduledExecutorService home) {
+  private void beginSoon(ScheduledExecutorService waiterLoop) {
+    ScheduledExecutorService home = requireNonNullElse(members.sideLoop(), waiterLoop);
     long delayNanos = beganNanos + paceNanos - System.nanoTime();
     if (delayNanos > 0) {
       home.schedule(() -> begin(home), delayNanos, TimeUnit.NANOSECONDS);
@@ -91,7 +93,8 @@ final class Snapshots {
                       ? waiter -> waiter.complete(result.catalog())
                       : waiter -> waiter.completeExceptionally(failure);
               // Other loops first: this loop's waiters run their queries before the call returns.
-              List<CompletableFuture<Catalog>> own = requireNonNull(served.remove(home));
+              List<CompletableFuture<Catalog>> own =
+                  requireNonNullElse(served.remove(home), List.of());
               served.forEach((loop, waiters) -> Timers.run(loop, () -> waiters.forEach(finish)));
               beginNext(home);
               own.forEach(finish);

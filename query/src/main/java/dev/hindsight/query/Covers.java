@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.core.Term;
+import dev.hindsight.engine.Footprint;
 import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutor;
@@ -44,17 +45,18 @@ final class Covers {
     static final Probe NONE = new Probe(List.of(), 0);
 
     /** A store is left out only in favour of one that is still in, so none is left out in vain. */
-    long needed(long stores, long subjectHash) {
-      long needed = stores;
-      for (int i = 0; i < proofs.size(); i++) {
-        Proof proof = proofs.get(i);
+    void narrow(long[] stores, long[] subjectHashes) {
+      for (Proof proof : proofs) {
         long repeating = 1L << proof.pair().repeating();
         long both = repeating | 1L << proof.pair().covering();
-        if ((needed & both) == both && proof.exceptions().lacks(subjectHash, version)) {
-          needed &= ~repeating;
+        for (int i = 0; i < stores.length; i++) {
+          if ((stores[i] & both) == both
+              && subjectHashes[i] != Footprint.ANY
+              && proof.exceptions().lacks(subjectHashes[i], version)) {
+            stores[i] &= ~repeating;
+          }
         }
       }
-      return needed;
     }
   }
 

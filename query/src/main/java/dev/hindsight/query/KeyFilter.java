@@ -44,7 +44,7 @@ final class KeyFilter {
   boolean mayHold(long hash) {
     int at = pair(hash);
     long bits = hash * 0x9E3779B97F4A7C15L;
-    return (mask(bits >>> 4) & ~words[at]) == 0 && (mask(bits >>> 34) & ~words[at + 1]) == 0;
+    return ((mask(bits >>> 4) & ~words[at]) | (mask(bits >>> 34) & ~words[at + 1])) == 0;
   }
 
   byte[] toBytes() {

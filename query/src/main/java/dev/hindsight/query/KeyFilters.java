@@ -48,10 +48,13 @@ public final class KeyFilters {
 
   /** The filters of one predicate, as a snapshot may use them . */
   interface Probe {
-    Probe NONE = (_, _, _) -> true;
+    Probe NONE = (_, _, count, _, _) -> count;
 
-    /** An end that is not bound has the hash {@link Footprint#ANY}. */
-    boolean mayHold(int shard, long subjectHash, long objectHash);
+    /**
+     * Drops the keys that a shard cannot hold from a list, and returns how many are left. An end
+     * that is not bound has the hash {@link Footprint#ANY}.
+     */
+    int keep(int shard, int[] keys, int count, long[] subjectHashes, long[] objectHashes);
   }
 
   /** By shard. */
@@ -63,11 +66,6 @@ public final class KeyFilters {
 
     @Nullable HeldFilter of(int shard) {
       return shard < filters.length() ? filters.get(shard) : null;
-    }
-
-    boolean lacks(int shard, long hash, long version) {
-      HeldFilter held = of(shard);
-      return held != null && held.lacks(hash, version);
     }
   }
 
@@ -132,16 +130,27 @@ public final class KeyFilters {
     if (places == null) {
       return Probe.NONE;
     }
-    return (shard, subjectHash, objectHash) -> {
-      boolean bySubject = subjectHash != Footprint.ANY;
-      boolean byObject = objectHash != Footprint.ANY;
-      HeldFilter pairs = bySubject && byObject ? places.pairs.of(shard) : null;
-      if (pairs != null) {
-        return !pairs.lacks(KeyHashes.ofPair(subjectHash, objectHash), version);
+    return (shard, keys, count, subjectHashes, objectHashes) -> {
+      HeldFilter subjects = places.subjects.of(shard);
+      HeldFilter objects = places.objects.of(shard);
+      HeldFilter pairs = places.pairs.of(shard);
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        long subject = subjectHashes[keys[i]];
+        long object = objectHashes[keys[i]];
+        boolean lacks =
+            (pairs != null && subject != Footprint.ANY && object != Footprint.ANY)
+                ? pairs.lacks(KeyHashes.ofPair(subject, object), version)
+                : (lacks(subjects, subject, version) || lacks(objects, object, version));
+        keys[kept] = keys[i];
+        kept += lacks ? 0 : 1;
       }
-      return !(bySubject && places.subjects.lacks(shard, subjectHash, version))
-          && !(byObject && places.objects.lacks(shard, objectHash, version));
+      return kept;
     };
+  }
+
+  private static boolean lacks(@Nullable HeldFilter held, long hash, long version) {
+    return held != null && hash != Footprint.ANY && held.lacks(hash, version);
   }
 
   void wasted(Term predicate, Kind kind, Shard shard) {

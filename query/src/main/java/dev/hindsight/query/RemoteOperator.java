@@ -203,7 +203,7 @@ final class RemoteOperator implements Operator {
       boolean overlaps =
           !fragment.distinct()
               && targets.size() > 1
-              && targets.getFirst().shard.store() != targets.getLast().shard.store();
+              && targets.getFirst().shard().store() != targets.getLast().shard().store();
       for (Router.Target target : targets) {
         send(run, memory, target, dataset, overlaps);
       }
@@ -214,15 +214,15 @@ final class RemoteOperator implements Operator {
   private void send(
       QueryRun run, Memory memory, Router.Target target, Dataset dataset, boolean overlaps) {
     Catalog catalog = run.query().catalog();
-    Shard shard = target.shard;
+    Shard shard = target.shard();
     int width = fragment.keys().length;
     Slice slice = new Slice();
-    for (int next = 0; next < target.count; ) {
+    for (int next = 0; next < target.keys().length; ) {
       int from = next;
       Encoder keys = Encoder.SPARES.borrow();
-      for (; next < target.count && keys.size() < MAX_REQUEST_BYTES; next++) {
+      for (; next < target.keys().length && keys.size() < MAX_REQUEST_BYTES; next++) {
         for (int i = 0; i < width; i++) {
-          int id = memory.keys.column(i)[target.keys[next]];
+          int id = memory.keys.column(i)[target.keys()[next]];
           if (id == Terms.UNBOUND) {
             keys.number(0);
           } else {
@@ -232,7 +232,7 @@ final class RemoteOperator implements Operator {
         }
       }
       int[] numbers = new int[next - from];
-      Arrays.setAll(numbers, i -> target.keys[from + i] + 1);
+      Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
       Encoder head = Encoder.SPARES.borrow();
       Requests.open(
           head,

@@ -19,7 +19,6 @@ import dev.hindsight.query.plan.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,27 +30,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
   /** The keys that go to one shard, by their numbers. */
-  static final class Target {
-    final Shard shard;
-    int[] keys = new int[4];
-    int count;
-
-    Target(Shard shard) {
-      this.shard = shard;
-    }
-
-    void add(int key) {
-      if (count == keys.length) {
-        keys = Arrays.copyOf(keys, 4 * count);
-      }
-      keys[count++] = key;
-    }
-  }
+  record Target(Shard shard, int[] keys) {}
 
   /** Where one place of the pattern gets its term. */
   private record Place(int constant, int @Nullable [] column) {
     int id(int key) {
       return column == null ? constant : column[key];
+    }
+
+    long[] hashes(TermTable terms, int from, int to) {
+      long[] hashes = new long[to - from];
+      for (int key = from; key < to; key++) {
+        hashes[key - from] = id(key) == Terms.UNBOUND ? Footprint.ANY : terms.hash(id(key));
+      }
+      return hashes;
     }
   }
 
@@ -95,14 +87,12 @@ final class Router {
     Layout layout = catalog.layout();
     long candidates = stores & among & run.query().stores();
     if (pattern == null) {
-      List<Target> targets = new ArrayList<>(1);
-      if (candidates != 0) {
-        Target target =
-            new Target(layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst());
-        IntStream.range(first, keys.size()).forEach(target::add);
-        targets.add(target);
-      }
-      return targets;
+      return candidates == 0
+          ? List.of()
+          : List.of(
+              new Target(
+                  layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst(),
+                  IntStream.range(first, keys.size()).toArray()));
     }
     candidates &=
         homes(catalog, pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs());
@@ -113,66 +103,71 @@ final class Router {
             ? place(run, pattern.predicate(), keys)
             : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
-    KeyFilters.Probe filter = filter(run);
     TermTable terms = run.terms();
+    long[] subjectHashes = subjects.hashes(terms, first, keys.size());
+    long[] objectHashes = objects.hashes(terms, first, keys.size());
+    long[] masks = new long[keys.size() - first];
+    Arrays.fill(masks, candidates);
+    narrow(masks, namespaces[0], terms, subjects, first);
+    narrow(masks, namespaces[1], terms, objects, first);
     Transaction transaction = run.query().transaction();
     Footprint footprint = run.footprint();
-    Slice slice = new Slice();
-    Target[] byShard = new Target[layout.shards().size()];
-    List<Target> targets = new ArrayList<>(2);
-    for (int key = first; key < keys.size(); key++) {
-      int subject = subjects.id(key);
-      int object = objects.id(key);
-      int predicate = predicates.id(key);
+    for (int i = 0; i < masks.length; i++) {
+      int predicate = predicates.id(first + i);
       if (transaction != null) {
         transaction.read(
-            termOf(terms, subject),
+            termOf(terms, subjects.id(first + i)),
             predicate == Terms.UNBOUND ? pattern.fixedPredicate() : terms.term(predicate),
-            termOf(terms, object));
+            termOf(terms, objects.id(first + i)));
       }
       if (footprint != null) {
         footprint.add(
-            hashOf(terms, subject),
+            subjectHashes[i],
             predicate == Terms.UNBOUND ? predicateHash : terms.hash(predicate),
-            hashOf(terms, object));
+            objectHashes[i]);
       }
-      long mask =
-          holding(
-              holding(candidates, namespaces[0], terms, subject, slice),
-              namespaces[1],
-              terms,
-              object,
-              slice);
       if (predicate != Terms.UNBOUND) {
-        mask &= catalog.summary().stores(terms.term(predicate));
+        masks[i] &= catalog.summary().stores(terms.term(predicate));
       }
-      if (graphs.id(key) != Terms.UNBOUND) {
-        mask &= homes(catalog, List.of(terms.term(graphs.id(key))));
+      if (graphs.id(first + i) != Terms.UNBOUND) {
+        masks[i] &= homes(catalog, List.of(terms.term(graphs.id(first + i))));
       }
-      if (subject != Terms.UNBOUND && covers != Covers.Probe.NONE) {
-        mask = covers.needed(mask, terms.hash(subject));
-      }
-      long subjectHash = hashOf(terms, subject);
-      long objectHash = hashOf(terms, object);
+    }
+    covers.narrow(masks, subjectHashes);
+    return targets(layout, masks, subjectHashes, objectHashes, filter(run), first);
+  }
 
-      for (; mask != 0; mask &= mask - 1) {
-        int store = Long.numberOfTrailingZeros(mask);
-        List<Shard> shards = layout.shardsOf(store);
-        for (int i = 0; i < (subject == Terms.UNBOUND ? shards.size() : 1); i++) {
-          Shard shard =
-              subject == Terms.UNBOUND ? shards.get(i) : layout.shardFor(store, subjectHash);
-          if (!filter.mayHold(shard.id(), subjectHash, objectHash)) {
-            continue;
-          }
-          if (byShard[shard.id()] == null) {
-            byShard[shard.id()] = new Target(shard);
-            targets.add(byShard[shard.id()]);
-          }
-          byShard[shard.id()].add(key);
+  /** Takes one shard at a time, so that the look-ups in its filter overlap in memory. */
+  private static List<Target> targets(
+      Layout layout,
+      long[] masks,
+      long[] subjects,
+      long[] objects,
+      KeyFilters.Probe filter,
+      int first) {
+    long stores = 0;
+    for (long mask : masks) {
+      stores |= mask;
+    }
+    List<Target> targets = new ArrayList<>(2);
+    int[] picked = new int[masks.length];
+    for (; stores != 0; stores &= stores - 1) {
+      int store = Long.numberOfTrailingZeros(stores);
+      for (Shard shard : layout.shardsOf(store)) {
+        int count = 0;
+        for (int i = 0; i < masks.length; i++) {
+          picked[count] = i;
+          boolean here = subjects[i] == Footprint.ANY || shard.owns(subjects[i]);
+          count += here ? (int) (masks[i] >>> store & 1) : 0;
+        }
+        count = filter.keep(shard.id(), picked, count, subjects, objects);
+        if (count > 0) {
+          int[] keys = new int[count];
+          Arrays.setAll(keys, i -> first + picked[i]);
+          targets.add(new Target(shard, keys));
         }
       }
     }
-    targets.sort(Comparator.comparingInt(target -> target.shard.store()));
     return targets;
   }
 
@@ -217,13 +212,25 @@ final class Router {
         index < 0 ? null : keys.column(index));
   }
 
-  private static long holding(
-      long stores, Namespaces[] byStore, TermTable terms, int id, Slice slice) {
-    if (id == Terms.UNBOUND || stores == 0) {
-      return stores;
+  /** Keeps, for each key, the stores that have its namespace in a place. */
+  private void narrow(long[] masks, Namespaces[] byStore, TermTable terms, Place place, int first) {
+    Slice slice = new Slice();
+    int namespace = 0;
+    long holding = -1;
+    for (int i = 0; i < masks.length; i++) {
+      if (place.id(first + i) != Terms.UNBOUND) {
+        terms.read(place.id(first + i), slice);
+        int own = slice.namespace();
+        if (holding == -1 || own != namespace) {
+          namespace = own;
+          holding = holding(byStore, namespace);
+        }
+        masks[i] &= holding;
+      }
     }
-    terms.read(id, slice);
-    int namespace = slice.namespace();
+  }
+
+  private long holding(Namespaces[] byStore, int namespace) {
     long holding = 0;
     for (long rest = stores; rest != 0; rest &= rest - 1) {
       if (byStore[Long.numberOfTrailingZeros(rest)].contains(namespace)) {
@@ -241,10 +248,6 @@ final class Router {
             .filter(store -> store >= 0)
             .mapToLong(store -> 1L << store)
             .reduce(0, (a, b) -> a | b);
-  }
-
-  private static long hashOf(TermTable terms, int id) {
-    return id == Terms.UNBOUND ? Footprint.ANY : terms.hash(id);
   }
 
   private static @Nullable Term termOf(TermTable terms, int id) {

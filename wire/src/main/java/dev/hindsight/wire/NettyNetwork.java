@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
+  private static final int LEAST_LOOPS_FOR_SIDE = 3;
+
   private final String cluster;
   private final String self;
   private final EventLoopGroup loops;
+
+  /** One more loop, whose thread starts only if it is used. */
+  private final EventLoopGroup side = Loops.create("side", 1);
+
+  private final boolean wantsSide;
   private final Sockets sockets;
   private final Services services;
   private final List<Switchboard> boards = new ArrayList<>();
@@ -52,6 +60,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
       boards.add(board);
       boardsByLoop.put(loop, board);
     }
+    wantsSide = loopCount >= LEAST_LOOPS_FOR_SIDE;
+    boardsByLoop.put(side.next(), new Switchboard(this, side.next()));
   }
 
   /** Accepts connections, and returns the address with the port that it got. */
@@ -71,13 +81,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void locate(String node, Address address) {
     Address former = addresses.put(node, address);
     if (former != null && !former.equals(address)) {
-      boards.forEach(board -> board.loop().execute(() -> board.peer(node).checkAddress()));
+      boardsByLoop
+          .values()
+          .forEach(board -> board.loop().execute(() -> board.peer(node).checkAddress()));
     }
   }
 
   /** The node's loops. {@link Loops} names the channel types that run on them. */
   public EventLoopGroup loops() {
     return loops;
+  }
+
+  @Override
+  public @Nullable ScheduledExecutorService sideLoop() {
+    return wantsSide ? side.next() : null;
   }
 
   @Override
@@ -153,11 +170,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    for (Switchboard board : boards) {
+    for (Switchboard board : boardsByLoop.values()) {
       if (!board.loop().isShuttingDown()) {
         board.loop().submit(() -> board.peers().forEach(Peer::close)).awaitUninterruptibly(2_000);
       }
     }
+    side.shutdownGracefully(0, 2, TimeUnit.SECONDS);
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3_000);
   }
 

@@ -1,6 +1,8 @@
 package dev.hindsight.wire;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and replies between named nodes.
@@ -32,6 +34,14 @@ public interface Network {
   /** How far away a node is. Only the order means anything, and 0 is the nearest. */
   default int distance(String node) {
     return 0;
+  }
+
+  /**
+   * A loop that runs no queries, for short work that all the others wait for. Null on a node too
+   * small to gain by one.
+   */
+  default @Nullable ScheduledExecutorService sideLoop() {
+    return null;
   }
 
   /** Sends a request that has no reply, and may be lost. */
