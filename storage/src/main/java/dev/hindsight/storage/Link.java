@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   private static final int SLOTS_PER_FILTER_WORD = 4;
 
+  /** A look-up misses the cache, and costs about as much as reading so many terms in order. */
+  private static final int WALKED_PER_LOOK_UP = 2;
+
   /** The number of terms in all earlier layers. */
   final int base;
 
@@ -59,8 +62,8 @@ final class Link {
   }
 
   /**
-   * Links segments that follow some layer, by merging their dictionaries. One by one, each term
-   * would be looked up in all earlier ones.
+   * Links segments that follow some layer, by merging dictionaries. One by one, each term would be
+   * looked up in all earlier ones.
    */
   static List<Link> ofRun(Numbering below, List<Segment> segments) {
     List<Link> links = new ArrayList<>();
@@ -70,21 +73,49 @@ final class Link {
         links.add(new Link(base, segment.termCount()));
         base = Math.addExact(base, segment.termCount());
       }
-      Slice scratch = new Slice();
-      int id = 0;
-      for (TermUnion union = new TermUnion(segments); union.advance(); ) {
-        Link link = links.get(union.segment);
-        if (union.isNew) {
-          int known = below.find(union.term.array(), 0, union.term.length(), scratch);
-          id = known != 0 ? known : link.base + union.ordinal;
-        }
-        link.ids.set(union.ordinal, id);
-      }
+      resolve(below, segments, links);
       links.forEach(link -> link.beginIndex(link.capacity));
       return links;
     } catch (RuntimeException | Error failure) {
       links.forEach(Link::release);
       throw failure;
+    }
+  }
+
+  /** Earlier segments join the merge, unless they are so large that looking up is quicker. */
+  private static void resolve(Numbering below, List<Segment> segments, List<Link> links) {
+    long most = WALKED_PER_LOOK_UP * segments.stream().mapToLong(Segment::termCount).sum();
+    List<Segment> walked = new ArrayList<>();
+    List<Layer> searched = new ArrayList<>();
+    for (Layer layer : below.list()) {
+      if (layer instanceof Segment segment && segment.termCount() <= most) {
+        walked.add(segment);
+      } else {
+        searched.add(layer);
+      }
+    }
+    Link[] walkedLinks = walked.stream().map(below::linkOf).toArray(Link[]::new);
+    Link[] searchedLinks = searched.stream().map(below::linkOf).toArray(Link[]::new);
+    walked.addAll(segments);
+    Slice scratch = new Slice();
+    int id = 0;
+    for (TermUnion union = new TermUnion(walked); union.advance(); ) {
+      if (union.segment < walkedLinks.length) {
+        id = walkedLinks[union.segment].id(union.ordinal);
+        continue;
+      }
+      Link link = links.get(union.segment - walkedLinks.length);
+      if (union.isNew) {
+        id = link.base + union.ordinal;
+        for (int i = 0; i < searchedLinks.length && id > link.base; i++) {
+          int ordinal =
+              searched
+                  .get(i)
+                  .find(union.term.hash(), union.term.array(), 0, union.term.length(), scratch);
+          id = ordinal == 0 ? id : searchedLinks[i].id(ordinal);
+        }
+      }
+      link.ids.set(union.ordinal, id);
     }
   }
 

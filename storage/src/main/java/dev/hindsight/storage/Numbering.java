@@ -56,7 +56,7 @@ final class Numbering {
   private List<Link> linkSome(List<Layer> rest) {
     List<Segment> run =
         rest.stream().takeWhile(Segment.class::isInstance).map(Segment.class::cast).toList();
-    return run.size() < 2 || idCount() == 0
+    return run.isEmpty() || idCount() == 0
         ? List.of(Link.of(this, rest.getFirst(), rest.getFirst().termCount()))
         : Link.ofRun(this, run);
   }
