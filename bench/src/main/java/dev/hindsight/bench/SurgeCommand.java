@@ -13,7 +13,6 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Find the peak, then offer multiples of it, then flood with clients that retry.")
 final class SurgeCommand extends StressCommand {
-  private static final int PEAK_SECONDS = 15;
 
   @Option(names = "--clients", description = "The closed loop that finds the peak. Default: 256.")
   int clients = 256;
@@ -34,7 +33,7 @@ final class SurgeCommand extends StressCommand {
     }
     new Surge(driver, targets, progress())
         .run(
-            load(0, clients, warmupSeconds, PEAK_SECONDS),
+            load(0, clients, 0, Math.max(1, warmupSeconds)),
             multiples,
             load(0, retrying != 0 ? retrying : Math.max(1, connections * 9 / 10), 0, 1));
   }

@@ -131,7 +131,7 @@ final class OrderOperator implements Operator {
 
   /** Orders some rows by their values, and returns each with its rank in the upper half. */
   private static long[] rank(Run run, int[] values, long sign, int[] order, int from) {
-    int[] ranks = TermOrder.ranks(run.terms(), values, values.length);
+    int[] ranks = TermOrder.ranks(run.terms(), values, values.length, run.deadline()::check);
     long[] ranked = new long[values.length];
     Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
     Arrays.sort(ranked);

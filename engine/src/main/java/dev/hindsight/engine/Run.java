@@ -48,6 +48,8 @@ public abstract class Run implements Scope {
    */
   protected void willRead(Batch batch, int[] slots, int from) {}
 
+  protected abstract Deadline deadline();
+
   /** The memory that this run's terms take. */
   protected abstract long termBytes();
 

@@ -9,6 +9,8 @@ import java.util.function.IntUnaryOperator;
 
 /** The order of ORDER BY. */
 public final class TermOrder {
+  private static final int BETWEEN_CHECKS = 4096;
+
   private TermOrder() {}
 
   /** One distinct term, and its run of places in the rows sorted by id. */
@@ -33,8 +35,10 @@ public final class TermOrder {
   /**
    * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and
    * unbound is lowest. Each distinct term is read and parsed once.
+   *
+   * @param check run now and then, and throws if the ranks are no longer wanted
    */
-  public static int[] ranks(Terms terms, int[] ids, int count) {
+  public static int[] ranks(Terms terms, int[] ids, int count, Runnable check) {
     long[] rowsById = new long[count];
     Arrays.setAll(rowsById, row -> (long) ids[row] << Integer.SIZE | row);
     Arrays.sort(rowsById);
@@ -47,10 +51,20 @@ public final class TermOrder {
       }
       if (id != Terms.UNBOUND) {
         terms.read(id, slice);
+        if (runs.size() % BETWEEN_CHECKS == BETWEEN_CHECKS - 1) {
+          check.run();
+        }
         runs.add(new Run(SortKey.of(slice.toTerm()), start, end));
       }
     }
-    runs.sort((left, right) -> left.key.compareTo(right.key));
+    int[] compared = {0};
+    runs.sort(
+        (left, right) -> {
+          if (++compared[0] % BETWEEN_CHECKS == 0) {
+            check.run();
+          }
+          return left.key.compareTo(right.key);
+        });
     int[] ranks = new int[count];
     int rank = 0;
     for (int i = 0; i < runs.size(); i++) {

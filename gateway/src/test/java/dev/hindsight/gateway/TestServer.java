@@ -28,6 +28,10 @@ public final class TestServer implements AutoCloseable {
     server = new HttpServer(new InetSocketAddress("127.0.0.1", 0), loops, null, handler);
   }
 
+  public EventLoopGroup loops() {
+    return loops;
+  }
+
   public String url() {
     return "http://127.0.0.1:" + server.port();
   }

@@ -5,6 +5,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Run;
 import dev.hindsight.engine.fragment.Page;
@@ -113,6 +114,11 @@ final class QueryRun extends Run implements AutoCloseable {
   @Override
   protected long termBytes() {
     return terms.bytesUsed();
+  }
+
+  @Override
+  protected Deadline deadline() {
+    return query.deadline();
   }
 
   @Override

@@ -224,7 +224,7 @@ final class Replicas {
     private double hedges = HEDGE_BURST;
 
     /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
-    private double usualWaitNanos = SLOW_FLOOR_NANOS;
+    private double usualWaitNanos = STANDING_NANOS;
 
     View(Network network, int preference) {
       this.network = network;

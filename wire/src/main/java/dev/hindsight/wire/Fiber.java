@@ -32,7 +32,7 @@ public final class Fiber extends Continuation {
   private static final int MANY_ITEMS = 1 << 15;
 
   private final EventExecutor loop;
-  private boolean shortRequest;
+
   private boolean isLong;
   private long wokenNanos;
   private long usedNanos;
@@ -67,18 +67,11 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** Says that a client waits for the calling fiber, so long fibers should make way for it. */
-  public static void hurry() {
-    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.setShortRequest(!fiber.isLong);
-    }
-  }
-
   /** Makes the calling fiber a long one now, and waits for its turn. */
   public static void becomeLong() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.isLong = true;
-      fiber.setShortRequest(false);
+
       pass();
     }
   }
@@ -176,19 +169,6 @@ public final class Fiber extends Continuation {
     run();
     long now = System.nanoTime();
     usedNanos += now - wokenNanos;
-    Turns turns = Turns.of(loop);
-    turns.ran(wokenNanos, now);
-    if (isDone()) {
-      setShortRequest(false);
-    } else if (shortRequest) {
-      turns.shortRequestRuns(now);
-    }
-  }
-
-  private void setShortRequest(boolean value) {
-    if (shortRequest != value) {
-      shortRequest = value;
-      Turns.of(loop).countShortRequests(value ? 1 : -1);
-    }
+    Turns.of(loop).ran(wokenNanos, now, isLong);
   }
 }

@@ -2,6 +2,8 @@ package dev.hindsight.wire;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -27,6 +29,17 @@ public final class Loops {
 
   public static Class<? extends ServerSocketChannel> serverChannel() {
     return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * A listener's {@code RECVBUF_ALLOCATOR}, with which it accepts every waiting connection in one
+   * turn. By default it takes one, and a busy loop turns seldom.
+   */
+  public static RecvByteBufAllocator acceptAll() {
+    // On epoll an accept counts as a short read, which would end the turn's accepting.
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(8192);
   }
 
   public static Class<? extends SocketChannel> socketChannel() {

@@ -39,6 +39,7 @@ record Sockets(@Nullable Credentials credentials) {
                 address instanceof Address.Tcp
                     ? Loops.serverChannel()
                     : EpollServerDomainSocketChannel.class)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, Loops.acceptAll())
             .childHandler(
                 initializer(
                     channel -> {

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Shares one loop between its long fibers and everything else. The long fibers get one slice in
- * each turn of the loop, however many they are. While clients wait for short requests, the long
- * fibers get a fifth of the time between them. Fibers that have used up a slice but are not yet
- * long go one at a time too, the youngest first, and never rest.
+ * each turn of the loop, however many they are. While the loop has short fibers too, the long ones
+ * get a fifth of its time and rest for the remainder, which leaves the core to others. Fibers that
+ * have used up a slice but are not yet long go one at a time too, the youngest first, and never
+ * rest.
  *
  * <p>Once fibers have had a few milliseconds of a turn, those that wake queue for the next. So a
  * loop that is behind still reads its sockets, and its delay is here, where a timer can see it.
@@ -26,7 +27,7 @@ final class Turns {
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
   private static final long GAP_NANOS = 200_000;
 
-  /** Short requests that have all been still for this long are stuck, and no reason to rest. */
+  /** Long fibers do not rest once no short one has run for this long. */
   private static final long STILL_NANOS = 20_000_000;
 
   private static final long MOST_REST_NANOS = 20_000_000;
@@ -43,8 +44,8 @@ final class Turns {
   private long spentNanos;
   private long ranUntilNanos;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-  private int shortRequests;
-  private long requestRanNanos;
+
+  private long shortRanNanos = System.nanoTime() - STILL_NANOS;
   private long sliceEndNanos;
   private long restNanos;
   private long sliceNanos = LEAST_SLICE_NANOS;
@@ -63,7 +64,8 @@ final class Turns {
     return turns;
   }
 
-  void ran(long fromNanos, long untilNanos) {
+  void ran(long fromNanos, long untilNanos, boolean isLong) {
+    shortRanNanos = isLong ? shortRanNanos : untilNanos;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + untilNanos - fromNanos;
     ranUntilNanos = untilNanos;
   }
@@ -94,14 +96,6 @@ final class Turns {
         loop.schedule(this::runReady, 0, TimeUnit.NANOSECONDS);
       }
     }
-  }
-
-  void countShortRequests(int change) {
-    shortRequests += change;
-  }
-
-  void shortRequestRuns(long now) {
-    requestRanNanos = now;
   }
 
   /** How long the long fiber that is running may go on. */
@@ -150,7 +144,7 @@ final class Turns {
   private void look() {
     long now = System.nanoTime();
     long restedNanos = now - sliceEndNanos;
-    if (shortRequests > 0 && now - requestRanNanos < STILL_NANOS && restedNanos < restNanos) {
+    if (now - shortRanNanos < STILL_NANOS && restedNanos < restNanos) {
       lookAfter(restNanos - restedNanos);
       return;
     }

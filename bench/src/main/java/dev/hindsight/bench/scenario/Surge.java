@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  * shows how soon latency is normal again.
  */
 public final class Surge {
+  private static final int PEAK_SECONDS = 8;
   private static final int START = 4;
   private static final int STOP = 19;
   private static final int END = 27;
@@ -36,6 +37,7 @@ public final class Surge {
   private final Traffic traffic;
   private final Targets targets;
   private final Driver.Listener progress;
+  private double peak;
 
   public Surge(Driver driver, Targets targets, Driver.Listener progress) {
     this.driver = driver;
@@ -47,31 +49,39 @@ public final class Surge {
   /**
    * Runs each surge in turn.
    *
-   * @param closedLoop the load that finds the peak
+   * @param closedLoop the load that warms the server up, and then finds its peak
    * @param retrying the same with far too many clients, who do not wait when refused
    */
   public void run(Load closedLoop, List<Double> multiples, Load retrying) throws IOException {
-    double peak = targets.keep(driver.run(closedLoop, progress)).throughput();
-    targets.note("peak: %,.0f queries/s from %d clients".formatted(peak, closedLoop.clients()));
-    Load steady = closedLoop.at(STEADY_SHARE * peak).lasting(0, END);
+    targets.keep(driver.run(closedLoop, progress));
+    Load probe = closedLoop.lasting(1, PEAK_SECONDS);
     long before = residentBytes();
     long most = before;
     for (double multiple : multiples) {
+      Load steady = findPeak(probe);
       Load extra = steady.at((multiple - STEADY_SHARE) * peak);
-      surge("%.1f times the peak".formatted(multiple), peak, steady, extra);
+      surge("%.1f times the peak".formatted(multiple), steady, extra);
       most = Math.max(most, residentBytes());
     }
-    surge("%,d clients that retry at once".formatted(retrying.clients()), peak, steady, retrying);
+    surge(
+        "%,d clients that retry at once".formatted(retrying.clients()), findPeak(probe), retrying);
     most = Math.max(most, residentBytes());
     if (before > 0) {
       targets.judge(
           most <= MOST_MEMORY_GROWTH * before,
-          "resident memory: %,d MiB after the peak, at most %,d after a surge"
+          "resident memory: %,d MiB before the surges, at most %,d after one"
               .formatted(before >> 20, most >> 20));
     }
   }
 
-  private void surge(String name, double peak, Load steady, Load extra) {
+  /** The peak is the best so far, since a server speeds up for minutes. Returns a share of it. */
+  private Load findPeak(Load probe) {
+    peak = Math.max(peak, targets.keep(driver.run(probe, progress)).throughput());
+    targets.note("peak: %,.0f queries/s from %d clients".formatted(peak, probe.clients()));
+    return probe.at(STEADY_SHARE * peak).lasting(0, END);
+  }
+
+  private void surge(String name, Load steady, Load extra) {
     traffic.prepare((long) (steady.rate() * END + extra.rate() * (STOP - START)));
     Instant start = Instant.now().plusSeconds(LEAD_SECONDS);
     CompletableFuture<Report> surging =

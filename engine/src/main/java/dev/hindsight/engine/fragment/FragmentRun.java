@@ -79,6 +79,11 @@ final class FragmentRun extends ShardRun {
   }
 
   @Override
+  protected Deadline deadline() {
+    return deadline;
+  }
+
+  @Override
   protected void breathe() {
     if (System.nanoTime() - pageStartNanos > PAGE_NANOS) {
       turnPage();

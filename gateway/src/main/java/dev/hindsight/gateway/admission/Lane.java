@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * already waiting are still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
  *
  * <p>Running requests queue too, for their event loop, and so does the lane's timer. While that is
- * always late, the lane narrows to what it finishes in {@link #WINDOW_NANOS}. So a slow machine's
+ * always late, the lane narrows to what it finishes in {@link #NARROWED_NANOS}. So a slow machine's
  * backlog comes to wait here, and is shed, however few its connections are.
  */
 public final class Lane {
@@ -33,7 +33,7 @@ public final class Lane {
   /** A request this old is stuck or heavy, and makes way for another. */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long NARROWED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -41,6 +41,9 @@ public final class Lane {
   private static final int REFUSALS_PER_SERVED = 8;
   private static final double LEAST_REFUSALS_PER_NANO = 5000 / 1e9;
   static final int LEAST_WIDTH = 24;
+
+  /** Until it has finished so many, a loop is slow only because its code is not yet compiled. */
+  private static final int COLD_REQUESTS = 5000;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -91,6 +94,7 @@ public final class Lane {
 
   private final Size size;
   private final Clock clock;
+  private final Pace pace;
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
@@ -99,10 +103,7 @@ public final class Lane {
   private int waiting;
   private long queuedSinceNanos;
   private long sheddingUntilNanos;
-  private long windowStartNanos;
-  private int finishedInWindow;
-  private double finishedPerNano;
-  private double earlierPerNano;
+
   private boolean watched;
   private long onTimeNanos;
   private long refusalsFreeNanos;
@@ -112,9 +113,10 @@ public final class Lane {
     this.clock = clock;
     width = size.width();
     refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
-    windowStartNanos = clock.nanos();
-    sheddingUntilNanos = windowStartNanos;
-    refusalsFreeNanos = windowStartNanos;
+    long now = clock.nanos();
+    pace = new Pace(now);
+    sheddingUntilNanos = now;
+    refusalsFreeNanos = now;
   }
 
   /**
@@ -138,7 +140,7 @@ public final class Lane {
     }
     int room =
         isShedding(now)
-            ? Math.clamp((long) (finishedPerNano * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
+            ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
             : size.room();
     ArrayDeque<Ticket> own = queues.get(client);
     // A newcomer waits for one turn of each other client, however long their queues are.
@@ -170,23 +172,24 @@ public final class Lane {
     long due = refusalsFreeNanos - earliest > 0 ? refusalsFreeNanos : earliest;
     if (due - now < MOST_WAIT_NANOS) {
       refusalsFreeNanos =
-          due + (long) (1 / Math.max(LEAST_REFUSALS_PER_NANO, REFUSALS_PER_SERVED * bestPerNano()));
+          due
+              + (long)
+                  (1 / Math.max(LEAST_REFUSALS_PER_NANO, REFUSALS_PER_SERVED * pace.perNano()));
     }
     return Math.max(0, due - now);
   }
 
-  /** The better rate of two windows, since a pause spoils one. */
-  private double bestPerNano() {
-    return Math.max(finishedPerNano, earlierPerNano);
-  }
-
   private boolean isShedding(long now) {
     long stoodNanos = waiting == 0 ? 0 : now - queuedSinceNanos;
-    double drains = bestPerNano() * STANDING_NANOS;
+    double workNanos = pace.perNano() == 0 ? 0 : waiting / pace.perNano();
     return size.slowWidth() > 0
         && (now - sheddingUntilNanos < 0
             || stoodNanos > STANDING_NANOS
-            || (stoodNanos > 2 * WINDOW_NANOS && drains > 0 && waiting > drains));
+            || (stoodNanos > 2 * Pace.WINDOW_NANOS && workNanos > STANDING_NANOS)
+            // With no stall to blame, demand has risen, and waiting longer would not help.
+            || (stoodNanos > Pace.WINDOW_NANOS
+                && workNanos > 2 * TARGET_DELAY_NANOS
+                && pace.hasHeldUp(now)));
   }
 
   private boolean hasSpace(long now) {
@@ -228,8 +231,8 @@ public final class Lane {
     long now = clock.nanos();
     onTimeNanos = now - dueNanos > LATE_NANOS ? onTimeNanos : now;
     width =
-        now - onTimeNanos > 2 * WINDOW_NANOS
-            ? Math.clamp((long) (bestPerNano() * WINDOW_NANOS), LEAST_WIDTH, size.width())
+        now - onTimeNanos > 2 * NARROWED_NANOS && pace.total() > COLD_REQUESTS
+            ? Math.clamp((long) (pace.perNano() * NARROWED_NANOS), LEAST_WIDTH, size.width())
             : Math.min(size.width(), width + 1);
     List<Ticket> stale =
         queues.values().stream()
@@ -259,23 +262,12 @@ public final class Lane {
       }
       case RUNNING -> {
         running.remove(ticket);
-        countFinished();
+        pace.countOne(clock.nanos());
       }
       case SLOW -> slow--;
       case GONE -> {}
     }
     ticket.state = State.GONE;
-  }
-
-  private void countFinished() {
-    long now = clock.nanos();
-    finishedInWindow++;
-    if (now - windowStartNanos >= WINDOW_NANOS) {
-      earlierPerNano = finishedPerNano;
-      finishedPerNano = (double) finishedInWindow / (now - windowStartNanos);
-      finishedInWindow = 0;
-      windowStartNanos = now;
-    }
   }
 
   private void admitWaiting() {

@@ -167,13 +167,30 @@ public final class Call implements AutoCloseable {
     return requireNonNull(deadline);
   }
 
-  /** Moves to the lane of heavy queries if this one is predicted to belong there. */
-  public void weigh(Query query) {
-    if (!heavy && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
-      heavy = true;
-      Fiber.becomeLong();
-      moveTo(lane(Admission.Kind.HEAVY));
+  /**
+   * Moves to the lane of heavy queries if this one is predicted to belong there, and says whether
+   * it had to wait.
+   */
+  public boolean weigh(Query query) {
+    if (heavy || backend.predictedMicros().applyAsDouble(query) <= Admission.HEAVY_MICROS) {
+      return false;
     }
+    heavy = true;
+    Fiber.becomeLong();
+    return moveTo(lane(Admission.Kind.HEAVY));
+  }
+
+  /**
+   * A call's first query, once it may run. If it had to wait it takes a new snapshot, since
+   * replicas keep old ones only for a while.
+   */
+  public Query admit(ParsedQuery parsed, Dataset dataset) {
+    Query query = query(parsed, dataset, null);
+    if (!weigh(query)) {
+      return query;
+    }
+    renewCatalog();
+    return query(parsed, dataset, null);
   }
 
   /** Takes a place in a lane, having left the last one, and says whether it had to wait. */

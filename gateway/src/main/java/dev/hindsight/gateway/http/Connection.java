@@ -131,7 +131,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private Exchange handle(Exchange exchange) {
-    Fiber.hurry();
+
     try {
       exchange.checkWellFormed();
       handler.accept(exchange);

@@ -25,6 +25,8 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class Exchange {
   public static final int RETRY_AFTER_SECONDS = 1;
   static final int MAX_TEXT_BYTES = 32 << 20;
 
+  private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final Connection connection;
@@ -56,8 +59,20 @@ public final class Exchange {
   Exchange(Connection connection, HttpRequest request) {
     this.connection = connection;
     this.request = request;
+    if (!request.uri().startsWith("/")) {
+      takeAbsoluteForm();
+    }
     body = new RequestBody(connection);
     response = new Response(connection, request);
+  }
+
+  /** RFC 9112 has a server accept a whole URL as the target, and prefer its host to the header. */
+  private void takeAbsoluteForm() {
+    Matcher url = ABSOLUTE.matcher(request.uri());
+    if (url.matches()) {
+      request.headers().set(HttpHeaderNames.HOST, url.group(1));
+      request.setUri("/" + url.group(2));
+    }
   }
 
   void checkWellFormed() {

@@ -81,6 +81,8 @@ public final class Response {
     if (state == State.UNSENT) {
       if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
         connection.closeAfterResponse();
+        // The end of the connection ends the answer, so even this process's death must reset it.
+        resetOnClose(true);
       } else {
         headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
       }
@@ -118,7 +120,11 @@ public final class Response {
     if (connection.isClosing()) {
       channel
           .writeAndFlush(last)
-          .addListener(_ -> connection.finish(request.decoderResult().isSuccess()));
+          .addListener(
+              written -> {
+                resetOnClose(!written.isSuccess());
+                connection.finish(request.decoderResult().isSuccess());
+              });
     } else {
       channel.writeAndFlush(last, channel.voidPromise());
     }
@@ -134,8 +140,14 @@ public final class Response {
     connection.closeAfterResponse();
     if (channel.isActive()) {
       // A reset, below TLS: to an HTTP/1.0 client an orderly close would mean success.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      resetOnClose(true);
       requireNonNull(channel.pipeline().firstContext()).close();
+    }
+  }
+
+  private void resetOnClose(boolean reset) {
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
     }
   }
 

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.Upload;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.ParsedQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,14 @@ final class GraphRoutes {
     Exchange exchange = call.exchange();
 
     call.enter(Admission.Kind.LIGHT, description(call), Upload.USUAL_TIMEOUT_MILLIS);
-    exchange.response().header(Call.VERSION, call.catalog().version());
     Term graph = graphOf(call);
+    boolean runs = exchange.method().equals("GET");
+    ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
+    Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
+    if (runs) {
+      call.admit(all, dataset);
+    }
+    exchange.response().header(Call.VERSION, call.catalog().version());
     if (graph != null) {
       requireExisting(call, graph);
     }
@@ -122,13 +129,8 @@ final class GraphRoutes {
         graph == null
             ? new QuadAnswer(exchange)
             : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
-    if (exchange.method().equals("GET")) {
-
-      new Lookups(call, null)
-          .run(
-              graph == null ? Lookups.allQuads() : Lookups.allTriples(),
-              graph == null ? Dataset.EVERYTHING : Lookups.only(graph),
-              answer);
+    if (runs) {
+      new Lookups(call, null).run(all, dataset, answer);
     }
     answer.finish();
   }

@@ -92,15 +92,14 @@ record SparqlRoutes(Learner learner) {
     call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
     ParsedQuery parsed = call.parse(text, () -> Queries.parse(text, null));
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
-    Query query = call.query(parsed, given != null ? given : parsed.dataset(), null);
+    Dataset dataset = given != null ? given : parsed.dataset();
+    boolean runs = !explaining || call.parameters().flag("analyze");
+    Query query = runs ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
     exchange
         .response()
         .header(Call.VERSION, query.catalog().version())
         .header(SHAPE, parsed.shape().id());
-    boolean runs = !explaining || call.parameters().flag("analyze");
-    if (runs) {
-      call.weigh(query);
-    }
+
     if (explaining) {
       exchange.response().json(200, learner.explain(query, runs));
       return;

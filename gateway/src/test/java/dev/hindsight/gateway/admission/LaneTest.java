@@ -114,12 +114,82 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void aRiseInDemandIsShedBeforeItsQueueIsLong() {
+    offer("a", 0.4, 0, 3);
+    offer("a", 2, 3, 5);
+    run();
+
+    assertTrue(latencies("a", 3, 5).getMax() < 200 * MILLI);
+  }
+
+  @Test
   void aFloodDoesNotCrowdOutItsNeighbour() {
     offer("dashboard", 5, 0, 5);
     offer("scientist", 0.2, 0, 5);
     run();
     assertEquals(Set.of("dashboard"), Set.copyOf(refused));
     assertTrue(latencies("scientist", 0, 5).getMax() < 30 * MILLI);
+  }
+
+  @Test
+  void aLoopThatIsAlwaysBehindShedsThoughItsConnectionsAreFew() {
+    Lane slow =
+        new Lane(
+            "queries",
+            new Lane.Size(96, 192, 4096),
+            new Lane.Clock() {
+              @Override
+              public long nanos() {
+                return now;
+              }
+
+              @Override
+              public void after(long nanos, Runnable task) {
+                LaneTest.this.after(nanos + 40 * MILLI, task);
+              }
+            });
+    int[] open = {0};
+    for (long at = 0; at < 25 * SECOND; at += SECOND / 375) {
+      after(
+          at,
+          () -> {
+            try {
+              if (open[0] < 60) {
+                slow.enter("a")
+                    .admitted()
+                    .thenAccept(
+                        ticket -> {
+                          serverFreeNanos = Math.max(now, serverFreeNanos) + SECOND / 250;
+                          after(
+                              serverFreeNanos - now,
+                              () -> {
+                                open[0]--;
+                                ticket.leave();
+                              });
+                        });
+                open[0]++;
+              }
+            } catch (HindsightException _) {
+              refused.add("a");
+            }
+          });
+    }
+    run();
+    // Of the 125 a second that are too many, in the five seconds after it has warmed up.
+    assertTrue(refused.size() > 3 * 125, refused.size() + " refused");
+  }
+
+  @Test
+  void refusalsAreSpacedOnlyWhenTheyFlood() {
+    for (int i = 0; i < 4000; i++) {
+      now += SECOND / 4000;
+      assertEquals(0, lane.spaceRefusal());
+    }
+    long last = 0;
+    for (int i = 0; i < 20_000; i++) {
+      last = lane.spaceRefusal();
+    }
+    assertEquals(1000, last / MILLI);
   }
 
   @Test

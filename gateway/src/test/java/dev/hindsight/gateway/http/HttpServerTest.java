@@ -15,11 +15,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -221,6 +224,68 @@ class HttpServerTest {
         assertEquals(part.length, socket.getInputStream().readNBytes(part.length).length);
         assertTrue(written.get() < read + 100, "the writer ran ahead of the socket's buffers");
       }
+    }
+  }
+
+  @Test
+  void anAnswerThatOnlyTheConnectionEndsIsResetIfTheServerGoes() throws IOException {
+    byte[] part = new byte[100];
+    TestServer server =
+        new TestServer(
+            exchange -> {
+              exchange.response().part(part, part.length);
+              exchange.await(new CompletableFuture<>());
+            });
+    try (Socket socket = server.open("GET / HTTP/1.0\r\n\r\n")) {
+      assertEquals('H', socket.getInputStream().read());
+      server.close();
+      assertThrows(SocketException.class, () -> socket.getInputStream().readAllBytes());
+    }
+  }
+
+  @Test
+  void aBusyLoopAcceptsEveryWaitingConnectionAtOnce() throws IOException {
+    List<Long> turns = new CopyOnWriteArrayList<>();
+    AtomicLong turn = new AtomicLong();
+    List<Socket> sockets = new ArrayList<>();
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              turns.add(turn.get());
+              echo(exchange);
+            })) {
+      CompletableFuture<Boolean> connected = new CompletableFuture<>();
+      Fiber.start(
+          server.loops().next(),
+          () -> {
+            connected.join();
+            for (; turns.size() < 40; turn.incrementAndGet()) {
+              Fiber.pass();
+            }
+            return turn;
+          });
+      while (sockets.size() < 40) {
+        sockets.add(server.open("GET / HTTP/1.0\r\n\r\n"));
+      }
+      connected.complete(true);
+      for (Socket socket : sockets) {
+        try (socket) {
+          socket.getInputStream().readAllBytes();
+        }
+      }
+      assertTrue(turns.getLast() < 10, "in turns " + turns);
+    }
+  }
+
+  @Test
+  void aWholeUrlIsATargetToo() throws IOException {
+    try (TestServer server =
+        new TestServer(
+            exchange -> exchange.response().json(200, exchange.origin() + exchange.path()))) {
+      assertTrue(
+          server
+              .talk("GET http://a:1/sparql?b HTTP/1.0\r\nHost: c\r\n\r\n")
+              .contains("\"http://a:1/sparql\""));
     }
   }
 

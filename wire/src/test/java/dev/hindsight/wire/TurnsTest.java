@@ -1,0 +1,49 @@
+package dev.hindsight.wire;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class TurnsTest {
+  @Test
+  void aCrowdOfFibersThatWakeTogetherLetsTheLoopTurn() {
+    EventLoopGroup loops = Loops.create("turns", 1);
+    try {
+      EventExecutor loop = loops.next();
+      CompletableFuture<Boolean> signal = new CompletableFuture<>();
+      List<Integer> order = new ArrayList<>();
+      List<CompletableFuture<Boolean>> crowd = new ArrayList<>();
+      for (int i = 0; i < 50; i++) {
+        crowd.add(
+            Fiber.start(
+                loop,
+                () -> {
+                  Fiber.await(signal);
+                  long until = System.nanoTime() + 1_000_000;
+                  while (System.nanoTime() < until) {
+                    LockSupport.parkNanos(100_000);
+                  }
+                  return order.add(1);
+                }));
+      }
+      loop.execute(
+          () -> {
+            signal.complete(true);
+            loop.schedule(() -> order.add(0), 0, TimeUnit.NANOSECONDS);
+          });
+      crowd.forEach(CompletableFuture::join);
+
+      int before = Fiber.await(Fiber.start(loop, () -> order.indexOf(0)));
+      assertTrue(before >= 0 && before < 25, before + " fibers ran before the timer");
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+}
