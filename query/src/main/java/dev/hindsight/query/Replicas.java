@@ -162,7 +162,7 @@ final class Replicas {
       }
     }
 
-    private void answered(boolean late, long now) {
+    void answered(boolean late, long now) {
       unanswered.decrementAndGet();
       if (!late) {
         promptNanos = now;

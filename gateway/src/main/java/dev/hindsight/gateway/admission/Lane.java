@@ -30,7 +30,10 @@ public final class Lane {
   static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A request this old is stuck or heavy, and makes way for another. */
+  /**
+   * A request this old, and four times as old as is usual, is stuck or heavy and makes way for
+   * another.
+   */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long NARROWED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -195,7 +198,7 @@ public final class Lane {
   private boolean hasSpace(long now) {
     if (running.size() >= width
         && slow < size.slowWidth()
-        && now - running.getFirst().sinceNanos > SLOW_NANOS) {
+        && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * pace.usualNanos())) {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
@@ -262,9 +265,12 @@ public final class Lane {
       }
       case RUNNING -> {
         running.remove(ticket);
-        pace.countOne(clock.nanos());
+        pace.countOne(ticket.sinceNanos, clock.nanos());
       }
-      case SLOW -> slow--;
+      case SLOW -> {
+        slow--;
+        pace.countOne(ticket.sinceNanos, clock.nanos());
+      }
       case GONE -> {}
     }
     ticket.state = State.GONE;

@@ -12,6 +12,10 @@ final class Pace {
   /** A stall explains a queue for this long. */
   private static final long STALL_NANOS = 5 * WINDOW_NANOS;
 
+  private static final double CREEP = 1.2;
+  private static final double LEAST_USUAL_NANOS = 50e6;
+
+  private double usualNanos = LEAST_USUAL_NANOS;
   private long total;
   private long windowStartNanos;
   private int inWindow;
@@ -25,7 +29,11 @@ final class Pace {
     stalledNanos = now;
   }
 
-  void countOne(long now) {
+  void countOne(long startNanos, long now) {
+    usualNanos =
+        now - startNanos > usualNanos
+            ? usualNanos * CREEP
+            : Math.max(LEAST_USUAL_NANOS, usualNanos / CREEP);
     total++;
     inWindow++;
     long lengthNanos = now - windowStartNanos;
@@ -39,6 +47,11 @@ final class Pace {
       inWindow = 0;
       windowStartNanos = now;
     }
+  }
+
+  /** Creeps toward the median time that a request runs for, if that is long. */
+  double usualNanos() {
+    return usualNanos;
   }
 
   long total() {

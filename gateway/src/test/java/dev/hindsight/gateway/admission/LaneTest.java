@@ -36,6 +36,7 @@ class LaneTest implements Lane.Clock {
   private final List<String> refused = new ArrayList<>();
   private long now;
   private long serverFreeNanos;
+  private long costNanos = SECOND / CAPACITY;
 
   @Override
   public long nanos() {
@@ -62,7 +63,7 @@ class LaneTest implements Lane.Clock {
           .admitted()
           .thenAccept(
               ticket -> {
-                serverFreeNanos = Math.max(now, serverFreeNanos) + SECOND / CAPACITY;
+                serverFreeNanos = Math.max(now, serverFreeNanos) + costNanos;
                 after(
                     serverFreeNanos - now,
                     () -> {
@@ -177,6 +178,16 @@ class LaneTest implements Lane.Clock {
     run();
     // Of the 125 a second that are too many, in the five seconds after it has warmed up.
     assertTrue(refused.size() > 3 * 125, refused.size() + " refused");
+  }
+
+  @Test
+  void requestsThatAreAllSlowMakeWayForNoMore() {
+    costNanos = SECOND / 75;
+    offer("a", 0.1, 0, 15);
+    run();
+
+    // A full lane is 1.3 s of work, and one with every slow place taken 3.8 s.
+    assertTrue(latencies("a", 5, 15).getMax() < 2 * SECOND);
   }
 
   @Test
