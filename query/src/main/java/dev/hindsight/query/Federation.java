@@ -16,5 +16,6 @@ record Federation(
     QueryEngine.Limits limits,
     Replicas replicas,
     KeyFilters filters,
+    FragmentCache fragments,
     AtomicLong heldBytes,
     Path scratch) {}

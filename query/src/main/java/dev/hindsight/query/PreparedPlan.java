@@ -26,7 +26,8 @@ public final class PreparedPlan {
       long stores,
       PlanBuilder.Mode mode,
       Operator operator,
-      int slots) {}
+      int slots,
+      boolean timeless) {}
 
   private final Outline outline;
   private final Choices choices;
@@ -74,7 +75,13 @@ public final class PreparedPlan {
         PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
     Compiled fresh =
         new Compiled(
-            catalog.summary(), epoch, stores, mode, Operators.compile(built.plan()), built.slots());
+            catalog.summary(),
+            epoch,
+            stores,
+            mode,
+            Operators.compile(built.plan()),
+            built.slots(),
+            outline.dependsOnDataAlone());
     variants =
         Stream.concat(
                 Stream.of(fresh),

@@ -44,6 +44,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
+  private boolean mayReuse;
   private long stores;
   private long resultRows;
   private long requests;
@@ -77,6 +78,7 @@ final class QueryRun extends Run implements AutoCloseable {
 
   RunStats execute(PreparedPlan.Compiled plan, int[] outputs) {
     query.deadline().check();
+    mayReuse = plan.timeless() && query.cache() && !query.baseline() && query.transaction() == null;
     try {
       plan.operator()
           .run(
@@ -96,6 +98,10 @@ final class QueryRun extends Run implements AutoCloseable {
 
   Federation federation() {
     return federation;
+  }
+
+  boolean mayReuse() {
+    return mayReuse;
   }
 
   Query query() {

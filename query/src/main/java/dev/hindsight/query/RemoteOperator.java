@@ -234,6 +234,13 @@ final class RemoteOperator implements Operator {
       int[] numbers = new int[next - from];
       Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
       Encoder head = Encoder.SPARES.borrow();
+      FragmentCache.Slot slot = null;
+      if (run.mayReuse()) {
+        Requests.question(head, fragment, fragmentBytes, dataset, run);
+        slot =
+            run.federation().fragments().find(run, shard.id(), head.number(numbers.length), keys);
+        head.clear();
+      }
       Requests.open(
           head,
           new Requests.Header(
@@ -243,7 +250,7 @@ final class RemoteOperator implements Operator {
               firstPageRows(run),
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
-              run.footprint() != null,
+              run.footprint() != null || slot != null,
               Fiber.isLong()),
           fragment,
           fragmentBytes,
@@ -254,7 +261,7 @@ final class RemoteOperator implements Operator {
       Encoder.SPARES.giveBack(keys);
       memory.pending.add(
           new Sent(
-              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
+              new ShardCall(run, shard, fragment, request, (long) width * numbers.length, slot),
               numbers,
               overlaps));
     }
