@@ -80,7 +80,6 @@ public final class Gateway implements AutoCloseable {
     writer = new Writer(network, ledger, settings.scratch());
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
-    engine.reuseFragments(results);
     keepCurrent(engine.keyFilters(), results, ledger);
     Backend backend =
         new Backend(

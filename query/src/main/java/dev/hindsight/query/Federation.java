@@ -16,6 +16,5 @@ record Federation(
     QueryEngine.Limits limits,
     Replicas replicas,
     KeyFilters filters,
-    FragmentCache fragments,
     AtomicLong heldBytes,
     Path scratch) {}

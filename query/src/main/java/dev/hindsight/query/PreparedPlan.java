@@ -26,8 +26,7 @@ public final class PreparedPlan {
       long stores,
       PlanBuilder.Mode mode,
       Operator operator,
-      int slots,
-      boolean timeless) {}
+      int slots) {}
 
   private final Outline outline;
   private final Choices choices;
@@ -75,13 +74,7 @@ public final class PreparedPlan {
         PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
     Compiled fresh =
         new Compiled(
-            catalog.summary(),
-            epoch,
-            stores,
-            mode,
-            Operators.compile(built.plan()),
-            built.slots(),
-            outline.dependsOnDataAlone());
+            catalog.summary(), epoch, stores, mode, Operators.compile(built.plan()), built.slots());
     variants =
         Stream.concat(
                 Stream.of(fresh),

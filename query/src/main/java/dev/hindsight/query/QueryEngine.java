@@ -55,7 +55,6 @@ public final class QueryEngine {
             limits,
             new Replicas(network),
             new KeyFilters(network),
-            new FragmentCache(),
             new AtomicLong(),
             scratch);
   }
@@ -63,11 +62,6 @@ public final class QueryEngine {
   /** The key filters that history has called for. They stay unused until they hear of commits. */
   public KeyFilters keyFilters() {
     return federation.filters();
-  }
-
-  /** Reuses replicas' replies from now on, by what a result cache hears of writes. */
-  public void reuseFragments(ResultCache results) {
-    federation.fragments().follow(results.clock());
   }
 
   /** The work of all runs so far, by metric name. */

@@ -44,7 +44,6 @@ final class QueryRun extends Run implements AutoCloseable {
   private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
-  private boolean mayReuse;
   private long stores;
   private long resultRows;
   private long requests;
@@ -78,7 +77,6 @@ final class QueryRun extends Run implements AutoCloseable {
 
   RunStats execute(PreparedPlan.Compiled plan, int[] outputs) {
     query.deadline().check();
-    mayReuse = plan.timeless() && query.cache() && !query.baseline() && query.transaction() == null;
     try {
       plan.operator()
           .run(
@@ -98,10 +96,6 @@ final class QueryRun extends Run implements AutoCloseable {
 
   Federation federation() {
     return federation;
-  }
-
-  boolean mayReuse() {
-    return mayReuse;
   }
 
   Query query() {

@@ -234,13 +234,6 @@ final class RemoteOperator implements Operator {
       int[] numbers = new int[next - from];
       Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
       Encoder head = Encoder.SPARES.borrow();
-      FragmentCache.Slot slot = null;
-      if (run.mayReuse()) {
-        Requests.question(head, fragment, fragmentBytes, dataset, run);
-        slot =
-            run.federation().fragments().find(run, shard.id(), head.number(numbers.length), keys);
-        head.clear();
-      }
       Requests.open(
           head,
           new Requests.Header(
@@ -250,7 +243,7 @@ final class RemoteOperator implements Operator {
               firstPageRows(run),
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
-              run.footprint() != null || slot != null,
+              run.footprint() != null,
               Fiber.isLong()),
           fragment,
           fragmentBytes,
@@ -261,7 +254,7 @@ final class RemoteOperator implements Operator {
       Encoder.SPARES.giveBack(keys);
       memory.pending.add(
           new Sent(
-              new ShardCall(run, shard, fragment, request, (long) width * numbers.length, slot),
+              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
               numbers,
               overlaps));
     }

@@ -117,10 +117,6 @@ public final class ResultCache implements QueryRunner {
     clock.touchAll(to.version());
   }
 
-  WriteClock clock() {
-    return clock;
-  }
-
   /** How many queries were answered from memory. */
   public long hits() {
     return hits.sum();

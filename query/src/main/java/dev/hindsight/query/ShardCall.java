@@ -59,7 +59,6 @@ final class ShardCall {
   private final Shard shard;
   private final Fragment fragment;
   private final byte[] request;
-  private final FragmentCache.@Nullable Slot slot;
   private final Replicas.View view;
   private final Replicas.Copies copies;
   private final List<Attempt> attempts = new ArrayList<>(1);
@@ -86,14 +85,7 @@ final class ShardCall {
 
   private @Nullable HindsightException lastFailure;
 
-  ShardCall(
-      QueryRun run,
-      Shard shard,
-      Fragment fragment,
-      byte[] request,
-      long keyTerms,
-      FragmentCache.@Nullable Slot slot) {
-    this.slot = slot;
+  ShardCall(QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
     this.run = run;
     this.shard = shard;
     this.fragment = fragment;
@@ -101,11 +93,6 @@ final class ShardCall {
     view = run.federation().replicas().view();
     copies = view.copies(run.query().catalog().layout(), shard);
     long now = System.nanoTime();
-    if (slot != null && slot.reply() != null) {
-      startNanos = now;
-      attempts.add(new Attempt(0, true, CompletableFuture.completedFuture(slot.reply())));
-      return;
-    }
     // A long query's requests wait their turn at a replica, however idle it is.
     timing = !Fiber.isLong();
     if (timing && copies.isCongested(now)) {
@@ -246,11 +233,6 @@ final class ShardCall {
     chosen = winner.copy;
     cursor = page.cursor();
     if (delivered == null && page.isLast()) {
-      if (slot != null && slot.reply() == null) {
-        run.federation()
-            .fragments()
-            .keep(slot, winner.reply.resultNow(), run.query().catalog().version());
-      }
       finished = true;
       return page;
     }

@@ -103,28 +103,16 @@ public final class Page {
     dropped = unwanted;
   }
 
-  /** What an unread page depends on, if it says. */
-  public @Nullable Footprint footprint() {
-    return footprint(in.copy());
-  }
-
-  private static @Nullable Footprint footprint(Decoder ahead) {
+  /** Two longs for each row of an unread page. They depend on nothing but its key and its terms. */
+  long[] fingerprints(Hasher128 hasher, int outputs) {
+    Decoder ahead = in.copy();
     while (ahead.number() != 0) {
       ahead.number();
       ahead.number();
     }
-    if (!ahead.bool()) {
-      return null;
+    if (ahead.bool()) {
+      new Footprint().read(ahead);
     }
-    Footprint footprint = new Footprint();
-    footprint.read(ahead);
-    return footprint;
-  }
-
-  /** Two longs for each row of an unread page. They depend on nothing but its key and its terms. */
-  long[] fingerprints(Hasher128 hasher, int outputs) {
-    Decoder ahead = in.copy();
-    footprint(ahead);
     long[] prints = new long[2 * rows];
     List<HashValue128> seen = new ArrayList<>();
     HashStream128 stream = hasher.hashStream();

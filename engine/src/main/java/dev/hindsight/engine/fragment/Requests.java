@@ -72,12 +72,6 @@ public final class Requests {
       Dataset dataset,
       Run run) {
     header.write(out);
-    question(out, fragment, fragmentBytes, dataset, run);
-  }
-
-  /** Writes the part of an OPEN that, with its keys, decides the answer. */
-  public static void question(
-      Encoder out, Fragment fragment, byte[] fragmentBytes, Dataset dataset, Run run) {
     out.raw(fragmentBytes, 0, fragmentBytes.length);
     writeGraphs(out, dataset.defaultGraphs());
     writeGraphs(out, dataset.namedGraphs());
