@@ -81,6 +81,10 @@ public final class Main {
                             .equals(arguments[0]))
             .toList();
     (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
+    if (named.contains(BenchCommand.class)) {
+      // With it, 'bench failover' restarts the nodes that it kills.
+      line.addSubcommand(ClusterCommand.class);
+    }
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Main::duration)
