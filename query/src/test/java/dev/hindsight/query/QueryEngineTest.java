@@ -128,6 +128,21 @@ class QueryEngineTest {
   }
 
   @Test
+  void theShardsOfOneStoreGroupTheirOwnRows() {
+    insert(
+        2, IntStream.range(0, 3000).mapToObj(i -> "s" + i + " p " + i % 2).toArray(String[]::new));
+    insert(2, "a q 5");
+    List<RunStats> stats = new ArrayList<>();
+    String grouped = "SELECT ?v (COUNT(*) AS ?n) (MAX(?s) AS ?m) { ?s :p ?v } GROUP BY ?v";
+    assertEquals(
+        List.of("0 1500 s998", "1 1500 s999"),
+        text(stores.select(new QueryEngine(stores, Endpoints.NONE), PREFIX + grouped, stats)));
+    assertTrue(stats.getFirst().work().cells() <= 3 * 2 * 3, stats::toString);
+    check("SELECT (MIN(?v) AS ?m) (COUNT(?v) AS ?n) { ?s :q ?v }", "5 1");
+    check("SELECT (MIN(?v) AS ?m) (COUNT(?v) AS ?n) { ?s :q ?v FILTER(?v > 5) }", "- 0");
+  }
+
+  @Test
   void aLongListOfIrisIsLookedUpOrHashed() {
     insert(0, "a p b", "a p c", "d p b");
     String list =

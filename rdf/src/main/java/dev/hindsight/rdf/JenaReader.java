@@ -84,6 +84,9 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
     }
     // The JSON-LD library would ignore whatever follows the first value.
     byte[] whole = text.readAllBytes();
+    if (whole.length == 0) {
+      fatal("the document is empty", 1, 0);
+    }
     try (JsonParser json = Json.createParser(new ByteArrayInputStream(whole))) {
       while (json.hasNext()) {
         JsonParser.Event event = json.next();

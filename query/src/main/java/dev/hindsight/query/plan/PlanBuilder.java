@@ -8,10 +8,8 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
-import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns choices into a plan for one catalog: it forms fragments, and drops what nothing reads. */
@@ -28,9 +26,6 @@ public final class PlanBuilder {
 
   /** A plan, and the width of its batches. */
   public record Built(Plan plan, int slots) {}
-
-  /** Under a longer LIMIT, shards do not sort. */
-  private static final long MAX_BEST_ROWS = 10_000;
 
   private final Outline outline;
   private final Choices choices;
@@ -119,13 +114,8 @@ public final class PlanBuilder {
     return new Plan.Sequence(List.of(stages));
   }
 
-  /**
-   * The plan of a part that travels.
-   *
-   * @param best makes each shard send only its first rows in some order; null for all rows
-   */
   private Plan remote(
-      Block block, Part part, Site site, Demand demand, @Nullable UnaryOperator<Plan> best) {
+      Block block, Part part, Site site, Demand demand, @Nullable Reduction reduction) {
     Choices.Move first = part.moves().getFirst();
     Item item = block.items().get(first.position());
     if (mode == Mode.OVERLAY && item.operation() instanceof Pattern pattern) {
@@ -155,19 +145,24 @@ public final class PlanBuilder {
         inner.size() == 1
             ? item(item, first.method(), inner.getFirst().before(), wanted)
             : stages(block, inner, wanted);
+    boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
+    if (reduction != null) {
+      Modifiers.expressions(reduction.modifier()).forEach(this::noted);
+      plan = reduction.inShard(plan);
+      outputs = reduction.sent(outputs);
+      // A shard cannot be asked later whether a row is among its first, so repeats are dropped
+      // below.
+      distinct = overlaps || demand.distinct();
+    }
     Fragment fragment =
         new Fragment(
-            best == null ? plan : best.apply(plan),
+            plan,
             slots + 1,
             outline.items(),
             requireNonNull(shipped).toArray(),
             keys.toArray(),
             outputs.toArray(),
-            // A shard cannot be asked later whether a row is among its best, so repeats are dropped
-            // here.
-            best != null
-                ? overlaps || demand.distinct()
-                : demand.distinct() && !outputs.containsAll(bindable.minus(settled)));
+            distinct);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
     Plan sent =
@@ -181,7 +176,7 @@ public final class PlanBuilder {
                     inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
                     demand.rows(),
                     demand.forgets())));
-    return best != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
+    return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, Demand demand) {
@@ -250,51 +245,37 @@ public final class PlanBuilder {
       return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
     }
     Algebra modifier = subquery.modifiers().get(depth);
-    Plan count =
-        shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()
-            ? QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets())
-            : null;
-    if (count != null) {
-      return count;
+    Demand below = Modifiers.below(modifier, demand);
+    if (shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
+      Plan count =
+          QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets());
+      Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
+      if (inStores != null) {
+        return inStores;
+      }
     }
     Modifiers.expressions(modifier).forEach(this::noted);
-    Demand below = Modifiers.below(modifier, demand);
     long neededBelow =
         switch (modifier) {
           case Algebra.Window _ -> below.rows();
           case Algebra.Project _ -> needed;
           default -> Long.MAX_VALUE;
         };
-    Plan best =
-        modifier instanceof Algebra.Order order && needed <= MAX_BEST_ROWS
-            ? bestOfEachShard(subquery, order, below, needed)
-            : null;
-    return Modifiers.apply(
-        modifier, best != null ? best : subquery(subquery, depth + 1, below, neededBelow), needed);
+    return Modifiers.apply(modifier, subquery(subquery, depth + 1, below, neededBelow), needed);
   }
 
-  /** The body of a subquery, sorted and cut in each shard; null unless it is one fragment. */
-  private @Nullable Plan bestOfEachShard(
-      Operation.Subquery subquery, Algebra.Order order, Demand demand, long needed) {
-    List<Expression> keys = Modifiers.expressions(order);
-    if (mode != Mode.FRAGMENTS
-        || !subquery.substituted().isEmpty()
-        || !keys.stream().allMatch(Evaluator::isDeterministic)) {
-      return null;
-    }
+  /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
+  private @Nullable Plan reduced(
+      Operation.Subquery subquery, Algebra modifier, Demand demand, long needed) {
     List<Part> parts = parts(subquery.body(), Bound.NOTHING);
     Site site = parts.size() == 1 ? parts.getFirst().site() : null;
-    return site == null
-        ? null
-        : remote(
-            subquery.body(),
-            parts.getFirst(),
-            site,
-            demand,
-            plan -> {
-              keys.forEach(this::noted);
-              return Modifiers.apply(order, plan, needed);
-            });
+    if (site == null || !Reduction.applies(modifier, needed, site)) {
+      return null;
+    }
+    Reduction reduction = new Reduction(modifier, needed, slots++);
+    // The gateway holds what it has been sent, so it cannot forget terms between pages.
+    Demand whole = Demand.all(demand.live(), demand.distinct());
+    return reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
   }
 
   private Plan walk(Operation.Walk walk, Choices.Method method) {
