@@ -55,8 +55,14 @@ public sealed interface Algebra {
    *
    * @param query a whole SELECT query for the endpoint, with its constants in place
    * @param variables the slot of each variable that it selects, by name
+   * @param sensitive variables for which joining a value is not the same as substituting it
    */
-  record Service(Operand endpoint, String query, Map<String, Integer> variables, boolean silent)
+  record Service(
+      Operand endpoint,
+      String query,
+      Map<String, Integer> variables,
+      boolean silent,
+      List<Integer> sensitive)
       implements Algebra {}
 
   /** Groups by slots. Keys that are expressions have been bound by an {@link Extend} below. */

@@ -5,6 +5,11 @@ import java.util.stream.IntStream;
 
 /** A SPARQL expression. */
 public sealed interface Expression permits Operand, Expression.Call, Expression.Exists {
+  default boolean hasExists() {
+    return this instanceof Exists
+        || (this instanceof Call call && call.arguments.stream().anyMatch(Expression::hasExists));
+  }
+
   /** The variables that it reads outside any EXISTS, with repeats. */
   default IntStream slots() {
     return switch (this) {

@@ -68,7 +68,8 @@ final class TreeReader {
             operand(first),
             text(it.child(1)),
             Collections.unmodifiableMap(variables),
-            flag(it.child(3)));
+            flag(it.child(3)),
+            it.children().stream().skip(4).map(this::slot).toList());
       }
       case GROUP ->
           new Algebra.Group(

@@ -47,16 +47,7 @@ final class TreeWriter {
               slots(Tag.LIST, it.slots()),
               each(Tag.LIST, it.rows(), TreeWriter::values));
       case Algebra.Graph it -> Tree.of(Tag.GRAPH, value(it.name()), pattern(it.input()));
-      case Algebra.Service it ->
-          Tree.of(
-              Tag.SERVICE,
-              value(it.endpoint()),
-              text(it.query()),
-              each(
-                  Tag.LIST,
-                  new TreeMap<>(it.variables()).entrySet(),
-                  entry -> Tree.of(Tag.LIST, text(entry.getKey()), slot(entry.getValue()))),
-              flag(it.silent()));
+      case Algebra.Service it -> service(it);
       case Algebra.Group it ->
           Tree.of(
               Tag.GROUP,
@@ -81,6 +72,19 @@ final class TreeWriter {
               Tree.leaf(Tag.NUMBER, it.offset()),
               Tree.leaf(Tag.NUMBER, it.limit()));
     };
+  }
+
+  private static Tree service(Algebra.Service it) {
+    Tree variables =
+        each(
+            Tag.LIST,
+            new TreeMap<>(it.variables()).entrySet(),
+            entry -> Tree.of(Tag.LIST, text(entry.getKey()), slot(entry.getValue())));
+    List<Tree> parts =
+        new ArrayList<>(
+            List.of(value(it.endpoint()), text(it.query()), variables, flag(it.silent())));
+    it.sensitive().forEach(slot -> parts.add(slot(slot)));
+    return Tree.of(Tag.SERVICE, parts);
   }
 
   static Tree value(Expression expression) {

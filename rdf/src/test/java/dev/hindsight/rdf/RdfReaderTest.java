@@ -130,6 +130,7 @@ class RdfReaderTest {
 
   @Test
   void jsonThatWouldBeMisreadIsRefused() {
+    assertTrue(failure("", Syntax.JSON_LD).endsWith("the document is empty"));
     String one = oneTriple(Syntax.JSON_LD);
     assertTrue(failure(one + one, Syntax.JSON_LD).startsWith("drugs, line 3"));
     assertTrue(failure(one.replace("é", "\\ud800"), Syntax.JSON_LD).startsWith("drugs, line 2"));

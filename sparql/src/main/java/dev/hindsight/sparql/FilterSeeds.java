@@ -105,7 +105,7 @@ final class FilterSeeds {
     };
   }
 
-  private static boolean alwaysBinds(Algebra pattern, Operand.Variable variable) {
+  static boolean alwaysBinds(Algebra pattern, Operand.Variable variable) {
     return switch (pattern) {
       case Algebra.Triple it ->
           List.of(it.subject(), it.predicate(), it.object()).contains(variable);

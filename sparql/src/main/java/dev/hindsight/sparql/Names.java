@@ -5,6 +5,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,14 @@ final class Names {
 
   List<Integer> slots(Collection<Var> variables) {
     return variables.stream().map(this::slot).toList();
+  }
+
+  /** The variables of this scope so far, by name. */
+  List<Var> named() {
+    return slots.keySet().stream()
+        .filter(variable -> Var.isNamedVar(variable))
+        .sorted(Comparator.comparing(Var::getVarName))
+        .toList();
   }
 
   int freshSlot() {

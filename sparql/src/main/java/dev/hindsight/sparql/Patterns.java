@@ -185,10 +185,34 @@ final class Patterns {
     for (Var variable : inScope(service.getElement())) {
       variables.put(variable.getVarName(), names.slot(variable));
     }
+    Names own = new Names();
+    boolean joinable = isJoinable(new Patterns(own).translate(service.getElement()));
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
         remote.serialize(org.apache.jena.query.Syntax.syntaxSPARQL_11),
         variables,
-        service.getSilent());
+        service.getSilent(),
+        joinable ? List.of() : names.slots(own.named()));
+  }
+
+  /** Whether joining a value to its solutions is surely the same as substituting it. */
+  private static boolean isJoinable(Algebra pattern) {
+    return switch (pattern) {
+      case Algebra.Triple _, Algebra.Values _ -> true;
+      case Algebra.Closure path ->
+          !path.reflexive()
+              || !(path.subject() instanceof Operand.Variable
+                  && path.object() instanceof Operand.Variable);
+      case Algebra.Join it -> it.inputs().stream().allMatch(Patterns::isJoinable);
+      case Algebra.Union it -> it.inputs().stream().allMatch(Patterns::isJoinable);
+      case Algebra.Graph it -> isJoinable(it.input());
+      case Algebra.Filter(var input, var conditions) ->
+          isJoinable(input)
+              && conditions.stream().noneMatch(Expression::hasExists)
+              && conditions.stream()
+                  .flatMapToInt(Expression::slots)
+                  .allMatch(slot -> FilterSeeds.alwaysBinds(input, new Operand.Variable(slot)));
+      default -> false;
+    };
   }
 }

@@ -76,7 +76,7 @@ final class ExistsCases {
   private static boolean isPlain(Algebra algebra) {
     Algebra body =
         algebra instanceof Algebra.Filter(var input, var conditions)
-                && conditions.stream().noneMatch(Marks::hasExists)
+                && conditions.stream().noneMatch(Expression::hasExists)
             ? input
             : algebra;
     return body instanceof Algebra.Triple

@@ -9,12 +9,6 @@ import java.util.function.BiConsumer;
 
 /** Replaces each EXISTS in expressions by a new variable, its mark, and tells of each. */
 record Marks(Numbering numbering, BiConsumer<Integer, Expression.Exists> listener) {
-  static boolean hasExists(Expression expression) {
-    return expression instanceof Expression.Exists
-        || (expression instanceof Expression.Call call
-            && call.arguments().stream().anyMatch(Marks::hasExists));
-  }
-
   Expression lower(Expression expression) {
     return switch (expression) {
       case Operand operand -> operand;

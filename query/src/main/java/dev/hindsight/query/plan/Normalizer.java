@@ -4,6 +4,8 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +57,11 @@ final class Normalizer {
               new Operation.Union(inputs.stream().map(input -> block(input, context)).toList()),
               variables);
       case Algebra.Values values -> draft.add(new Operation.Values(values), variables);
+      case Algebra.Service service
+          when context.substituted().meets(Slots.of(service.sensitive())) ->
+          throw new HindsightException(
+              ErrorCode.UNSUPPORTED,
+              "inside EXISTS, a SERVICE that uses an outer variable may hold only patterns, and filters on their own variables; move the rest outside the SERVICE");
       case Algebra.Service service ->
           draft.addDependent(
               new Operation.Service(service), variables, Slots.of(service.endpoint()));
@@ -91,7 +98,7 @@ final class Normalizer {
     }
     if (algebra instanceof Algebra.Extend extend
         && !visible.isEmpty()
-        && !Marks.hasExists(extend.value())
+        && !extend.value().hasExists()
         && !Evaluator.isDeterministic(extend.value())) {
       // Each of its solutions draws one value, however many rows it joins.
       draft.add(subquery(algebra, algebra, List.of(), context), analysis.of(algebra));
@@ -293,7 +300,7 @@ final class Normalizer {
       case Algebra.Filter(var input, var conditions) ->
           isConjunctive(input, graph)
               && !analysis.mentioned(conditions).has(graph)
-              && conditions.stream().noneMatch(Marks::hasExists);
+              && conditions.stream().noneMatch(Expression::hasExists);
       default -> false;
     };
   }

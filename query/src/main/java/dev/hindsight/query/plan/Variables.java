@@ -132,7 +132,7 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
         }
         case Algebra.Service service ->
             maybe(Slots.of(service.variables().values()))
-                .join(reading(Slots.of(service.endpoint())));
+                .join(reading(Slots.of(service.endpoint()).plus(Slots.of(service.sensitive()))));
         case Algebra.Group(var input, var keys, var aggregates) ->
             of(input)
                 .project(Slots.of(keys))
