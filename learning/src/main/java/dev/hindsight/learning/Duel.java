@@ -13,6 +13,9 @@ final class Duel {
 
   static final int MAX_PAIRS = 15;
 
+  /** A turn in which neither run finishes gives no pair. */
+  static final int MAX_TURNS = MAX_PAIRS + 3;
+
   /** Closer latencies than this are a tie, which the plan that does less work keeps. */
   private static final double TOLERANCE = 1.1;
 

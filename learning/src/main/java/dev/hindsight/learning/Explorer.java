@@ -2,6 +2,7 @@ package dev.hindsight.learning;
 
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.wire.Fiber;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
@@ -127,11 +128,12 @@ final class Explorer {
     }
     PreparedPlan challenger = cell.prepare(candidate);
     List<Study.Recent> panel = cell.study.shuffledPanel();
+    List<Trial.Bout> bouts = Trial.Bout.all(cell, selection, challenger);
     int duels = challenger.id().equals(selection.baseline().id()) ? 0 : 2 * cell.study.revocations;
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> contest(trial, challenger, selection, panel, duels))
+        .run(cell, trial -> contest(trial, challenger, selection, panel, bouts, duels))
         .thenAccept(
             outcome -> {
               running--;
@@ -151,15 +153,18 @@ final class Explorer {
       PreparedPlan challenger,
       Selection selection,
       List<Study.Recent> panel,
+      List<Trial.Bout> bouts,
       int duels) {
+    if (duels == 0) {
+      Fiber.becomeLong(); // Nothing is timed, so users may go first.
+    }
     Contest contest = trial.challenge(challenger, selection, panel);
     // A plan on the edge must not come and go with every lease.
     return new Result(
         contest,
         contest.isWon()
             && IntStream.range(0, duels)
-                .anyMatch(
-                    _ -> trial.duel(challenger, selection, panel).verdict() != Duel.Verdict.HOLDS));
+                .anyMatch(_ -> trial.duel(bouts).verdict() != Duel.Verdict.HOLDS));
   }
 
   private void judge(

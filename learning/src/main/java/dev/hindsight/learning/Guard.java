@@ -5,10 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.PreparedPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +21,17 @@ import org.jspecify.annotations.Nullable;
  * Keeps every learned plan at least as quick as its baseline, and tells the other gateways and the
  * log of each change of plan. It needs no planner.
  *
+ * <p>The promise is about a shape's median, so one trial on a fair sample of the shape's queries
+ * renews all its classes. A plan that is new, has grown dearer or is in doubt is tried alone.
+ *
  * <p>A lease is renewed by whichever gateway's turn comes first, and that one tells the rest. So
  * each shape has an owner, and when the owner is dead or sees none of its traffic, the next steps
  * in.
  */
 final class Guard {
   private static final int MAX_RUNNING = 16;
-  private static final int BACKLOG_PER_TRIAL = 4;
+  private static final int URGENT_PER_TRIAL = 4;
+  private static final long URGENT_NANOS = 3_000_000_000L;
   private static final int MAX_WAITING = 16_384;
 
   private final Peers peers;
@@ -31,7 +40,7 @@ final class Guard {
   private final Selector selector;
   private final Laboratory laboratory;
   private final LogClient log;
-  private final LinkedHashSet<Cell> waiting = new LinkedHashSet<>();
+  private final Set<Cell> waiting = new HashSet<>();
 
   private int running;
   private long adoptions;
@@ -78,14 +87,25 @@ final class Guard {
     }
   }
 
-  /** Starts the trials that are due. */
+  /**
+   * Starts the trials that are due, the nearest to lapsing first. They run one at a time, so that
+   * users do not feel them, unless leases would lapse for that.
+   */
   void advance() {
-    for (Iterator<Cell> cells = waiting.iterator(); cells.hasNext() && running < room(); ) {
-      Cell cell = cells.next();
-      if (!cell.study.onTrial) {
-        cells.remove();
-        check(cell);
+    long now = System.nanoTime();
+    long urgent =
+        waiting.stream().filter(cell -> cell.study.lease.nanosToLapse(now) < URGENT_NANOS).count();
+    while (running < Math.min(MAX_RUNNING, 1 + urgent / URGENT_PER_TRIAL)) {
+      Cell next =
+          waiting.stream()
+              .filter(cell -> !cell.study.onTrial)
+              .min(Comparator.comparingLong(cell -> cell.study.lease.nanosToLapse(now)))
+              .orElse(null);
+      if (next == null) {
+        return;
       }
+      waiting.remove(next);
+      check(next);
     }
   }
 
@@ -142,11 +162,6 @@ final class Guard {
     metrics.put("hindsight_leases_lapsed_total", lapses);
   }
 
-  /** Trials run few at a time, so that users do not feel them, unless they are falling behind. */
-  private int room() {
-    return Math.min(MAX_RUNNING, 1 + waiting.size() / BACKLOG_PER_TRIAL);
-  }
-
   private boolean holds(Decision decision) {
     return Decision.ORDER.compare(
             decision, requireNonNull(decisions.current(decision.shape(), decision.shapeClass())))
@@ -164,7 +179,7 @@ final class Guard {
   private double turn(Cell cell) {
     int hash = cell.shape.id.hashCode();
     double rank = peers.rank(hash);
-    double stagger = Math.floorMod(hash + 37 * cell.key, 100) * 0.0075;
+    double stagger = Math.floorMod(hash, 100) * 0.0075;
     return rank == 0 ? stagger : stagger + 0.1 + 0.15 * rank;
   }
 
@@ -174,26 +189,75 @@ final class Guard {
     if (plan == null || !cell.study.lease.isDue()) {
       return;
     }
-    List<Study.Recent> panel = cell.study.shuffledPanel();
+    Map<Cell, PreparedPlan> tried = new LinkedHashMap<>();
+    for (Cell member : companions(cell)) {
+      tried.put(member, member.selected().plan());
+    }
+    List<Trial.Bout> bouts =
+        tried.size() > 1
+            ? draw(List.copyOf(tried.keySet()))
+            : Trial.Bout.all(cell, selection, plan);
+    tried.put(cell, plan);
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> trial.duel(plan, selection, panel))
+        .run(cell, trial -> trial.duel(bouts))
         .thenAccept(
             outcome -> {
               running--;
               cell.study.onTrial = false;
-              if (guarded(cell.selected()) == plan) {
-                judge(cell, plan, outcome.result());
-              }
+              tried.forEach(
+                  (member, its) -> {
+                    if (guarded(member.selected()) == its) {
+                      judge(member, its, outcome.result(), tried.size() == 1);
+                    }
+                  });
               advance();
             });
   }
 
-  private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel) {
+  /** The classes that share a trial with this one, itself included; none if it needs its own. */
+  private static List<Cell> companions(Cell cell) {
+    return isSettled(cell)
+        ? cell.shape.cells.values().stream().filter(Guard::isSettled).toList()
+        : List.of();
+  }
+
+  private static boolean isSettled(Cell cell) {
+    return cell.study.lease.weight() > 0
+        && !cell.study.onTrial
+        && !cell.study.panel.isEmpty()
+        && cell.selected().isLearned()
+        && !cell.selected().pinned();
+  }
+
+  /** Recent queries of several classes, in proportion to their traffic. */
+  private static List<Trial.Bout> draw(List<Cell> cells) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long total = cells.stream().mapToLong(cell -> cell.study.lease.weight()).sum();
+    List<Trial.Bout> bouts = new ArrayList<>();
+    while (bouts.size() < Duel.MAX_TURNS) {
+      Iterator<Cell> rest = cells.iterator();
+      Cell cell = rest.next();
+      for (long ticket = random.nextLong(total);
+          ticket >= cell.study.lease.weight();
+          cell = rest.next()) {
+        ticket -= cell.study.lease.weight();
+      }
+      Selection selection = cell.selected();
+      List<Study.Recent> panel = cell.study.panel;
+      bouts.add(
+          new Trial.Bout(
+              cell, selection, selection.plan(), panel.get(random.nextInt(panel.size()))));
+    }
+    return bouts;
+  }
+
+  private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel, boolean alone) {
     if (duel == null || duel.verdict() == Duel.Verdict.UNDECIDED) {
       cell.study.lease.postpone(System.nanoTime());
-    } else if (duel.verdict() == Duel.Verdict.FAILS && cell.study.lease.doubt(System.nanoTime())) {
+    } else if (duel.verdict() == Duel.Verdict.FAILS
+        && (cell.study.lease.doubt(System.nanoTime()) || !alone)) {
       doubts++;
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;

@@ -72,6 +72,7 @@ final class Intake {
     covered += seen.covered();
     study.queries += runs.count();
     study.queriesOfThisPlan += runs.count();
+    study.lease.count(runs.logWork());
     cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
     String plan = current ? selection.plan().id() : "";
     if (cell.shape.isReplayable) {

@@ -88,7 +88,7 @@ final class Laboratory {
   private double absorb(Cell cell, Trial trial) {
     Study study = cell.study;
     for (Sample sample : trial.samples()) {
-      study.history.add(sample);
+      cell.shape.cells.getOrDefault(sample.shapeClass(), cell).study.history.add(sample);
       log.append(sample);
     }
     study.measured = trial.measured();

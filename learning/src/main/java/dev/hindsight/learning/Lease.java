@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.learning.history.Moments;
+
 /**
  * A learned plan's right to run, which only paired trials against the baseline extend.
  *
@@ -15,6 +17,8 @@ final class Lease {
   private static final long RENEWAL_WINDOW_NANOS = 14_000_000_000L;
   private static final long RETRY_NANOS = 1_000_000_000L;
 
+  private static final double MOST_DRIFT = Math.log(1.4);
+
   private boolean granted;
   private long grantedNanos;
   private boolean due;
@@ -22,7 +26,17 @@ final class Lease {
   private long dueNanos;
   private long nextTrialNanos;
 
+  /** The logarithm of the work of each run since the last renewal. */
+  private Moments work = Moments.NONE;
+
+  /** What that was when the plan last had a trial of its own. */
+  private double triedWork = Double.NEGATIVE_INFINITY;
+
   void renew(long nowNanos) {
+    if (granted && work.weight() > 0 && hasDrifted()) {
+      triedWork = work.mean();
+    }
+    work = Moments.NONE;
     granted = true;
     grantedNanos = nowNanos;
     due = false;
@@ -38,6 +52,7 @@ final class Lease {
 
   /** For a plan whose latency has not been checked. */
   void probation() {
+    triedWork = Double.NEGATIVE_INFINITY;
     granted = false;
     due = false;
     doubted = false;
@@ -75,12 +90,33 @@ final class Lease {
     return first;
   }
 
+  void count(Moments logWork) {
+    work = work.plus(logWork);
+  }
+
+  /**
+   * Its weight in a trial of its whole shape: the queries since its renewal. It is 0 for a plan
+   * that needs a trial of its own, being new, in doubt, or dearer than when it last had one.
+   */
+  long weight() {
+    return granted && !doubted && !hasDrifted() ? Math.round(work.weight()) : 0;
+  }
+
+  private boolean hasDrifted() {
+    return work.mean() > triedWork + MOST_DRIFT;
+  }
+
   boolean isDue() {
     return due;
   }
 
   boolean hasLapsed(long nowNanos) {
-    return due && nowNanos - dueNanos >= GRACE_NANOS && remainingNanos(nowNanos) == 0;
+    return due && nanosToLapse(nowNanos) == 0;
+  }
+
+  /** For a lease whose trial is due. */
+  long nanosToLapse(long nowNanos) {
+    return Math.max(GRACE_NANOS - (nowNanos - dueNanos), remainingNanos(nowNanos));
   }
 
   long remainingNanos(long nowNanos) {

@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
@@ -12,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Shadow runs of a cell's recent queries on one snapshot. It runs in a fiber, and no user waits.
+ * Shadow runs of a shape's recent queries on one snapshot. It runs in a fiber, and no user waits.
  */
 final class Trial {
   private static final long RUN_DEADLINE_MILLIS = 10_000;
@@ -22,6 +24,15 @@ final class Trial {
   record Run(RunStats stats, long nanos) {
     double micros() {
       return stats.work().micros();
+    }
+  }
+
+  /** One query of a duel, and the class whose plans it sets against each other. */
+  record Bout(Cell cell, Selection selection, PreparedPlan learned, Study.Recent recent) {
+    static List<Bout> all(Cell cell, Selection selection, PreparedPlan learned) {
+      return cell.study.shuffledPanel().stream()
+          .map(recent -> new Bout(cell, selection, learned, recent))
+          .toList();
     }
   }
 
@@ -65,40 +76,44 @@ final class Trial {
     return contest;
   }
 
-  /** Times a learned plan against the baseline. */
-  Duel duel(PreparedPlan learned, Selection selection, List<Study.Recent> panel) {
+  /** Times learned plans against their baselines, on these queries in turn. */
+  Duel duel(List<Bout> bouts) {
     Duel duel = new Duel();
     long lastNanos = 0;
-    for (int turn = 0;
-        turn < Duel.MAX_PAIRS + 3 && duel.verdict() == Duel.Verdict.UNDECIDED;
-        turn++) {
-      Study.Recent recent = panel.get(turn % panel.size());
-      double limit = Math.max(ROUT_FACTOR * recent.micros(), selection.forecast().budget());
+    for (int turn = 0; turn < Duel.MAX_TURNS && duel.verdict() == Duel.Verdict.UNDECIDED; turn++) {
+      Bout bout = bouts.get(turn % bouts.size());
+      Study.Recent recent = bout.recent();
+      PreparedPlan baseline = bout.selection().baseline();
+      double limit = Math.max(ROUT_FACTOR * recent.micros(), bout.selection().forecast().budget());
       // Who goes first alternates, because the second finds the caches warm.
       Run early =
           turn % 2 == 0
               ? null
-              : run(selection.baseline(), recent, rout(recent.micros()), lastNanos);
-      Run ours = run(learned, recent, limit);
+              : run(bout.cell(), baseline, recent, rout(recent.micros()), lastNanos);
+      Run ours = run(bout.cell(), bout.learned(), recent, limit, 0);
       lastNanos = ours.nanos();
       double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
-      Run theirs =
+      boolean enough =
           early != null
-                  && (early.stats().finished()
-                      || (early.micros() >= cutOff && time(early, ours) >= time(ours, early)))
-              ? early
-              : run(selection.baseline(), recent, cutOff, ours.nanos());
-      score(duel, ours, theirs);
+              && (early.stats().finished()
+                  || (early.micros() >= cutOff && time(early, ours) >= time(ours, early)));
+      score(
+          duel,
+          ours,
+          enough
+              ? requireNonNull(early)
+              : run(bout.cell(), baseline, recent, cutOff, ours.nanos()));
     }
     return duel;
   }
 
   Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros) {
-    return run(plan, recent, cutOffMicros, 0);
+    return run(cell, plan, recent, cutOffMicros, 0);
   }
 
   /** It is cut off once it has passed both the work and the time. */
-  private Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros, long leastNanos) {
+  private Run run(
+      Cell owner, PreparedPlan plan, Study.Recent recent, double cutOffMicros, long leastNanos) {
     Query query = recent.query().replay(snapshot, Deadline.afterMillis(RUN_DEADLINE_MILLIS));
     long start = System.nanoTime();
     RunStats stats =
@@ -113,7 +128,7 @@ final class Trial {
             ResultSink.DISCARD);
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();
-    samples.add(Fold.whole(Sample.Kind.TRIAL, cell, plan, query, stats, run.nanos()));
+    samples.add(Fold.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
     if (stats.finished()) {
       measured.add(new Study.Recent(recent.query(), plan.id(), run.micros()));
     }

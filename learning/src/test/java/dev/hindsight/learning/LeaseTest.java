@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.learning.history.Moments;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -46,6 +47,22 @@ class LeaseTest {
     assertTrue(lease.onTraffic(30 * SECOND, 1));
     assertFalse(lease.doubt(30 * SECOND));
     assertTrue(lease.hasLapsed(Lease.TERM_NANOS));
+  }
+
+  @Test
+  void aPlanSharesItsShapesTrialOnlyWhileItsWorkStaysAsItWas() {
+    Lease lease = new Lease();
+    lease.renew(0);
+    lease.count(Moments.of(Math.log(100), 7));
+    assertEquals(0, lease.weight());
+    lease.renew(20 * SECOND);
+
+    lease.count(Moments.of(Math.log(130), 7));
+    assertEquals(7, lease.weight());
+    lease.renew(40 * SECOND);
+
+    lease.count(Moments.of(Math.log(160), 7));
+    assertEquals(0, lease.weight());
   }
 
   @Test
