@@ -8,19 +8,23 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A private copy of a whole file, which later damage to the file cannot reach. */
-record CopiedFile(MemorySegment memory, Arena arena, Runnable onClose) implements SegmentBytes {
+record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implements SegmentBytes {
   private static final int CHUNK_BYTES = 1 << 20;
 
-  /** Copies so many bytes of a file that was found to have this checksum. */
+  /**
+   * Copies so many bytes, which have been reserved, of a file that was found to have this checksum.
+   */
   @SuppressWarnings("MustBeClosedChecker") // Closing the copy closes its arena.
-  static CopiedFile read(Path path, FileChannel channel, int checksum, long bytes, Runnable onClose)
+  static CopiedFile read(Path path, FileChannel channel, int checksum, long bytes)
       throws IOException {
     Arena arena = Arena.ofShared();
-    CopiedFile copy = new CopiedFile(NativeMemory.allocate(bytes, arena), arena, onClose);
+    CopiedFile copy =
+        new CopiedFile(NativeMemory.allocate(bytes, arena), arena, new AtomicLong(bytes));
     try {
       copy.fill(path, channel, checksum);
       return copy;
@@ -60,8 +64,13 @@ record CopiedFile(MemorySegment memory, Arena arena, Runnable onClose) implement
   }
 
   @Override
+  public void retire() {
+    SegmentMemory.COPIED_BYTES.addAndGet(-charge.getAndSet(0));
+  }
+
+  @Override
   public void close() {
     arena.close();
-    onClose.run();
+    retire();
   }
 }

@@ -58,7 +58,7 @@ final class DurableState {
             segment.retain();
             written.add(segment);
           } else {
-            written.addAll(write(new SortedQuads(survivors(stack, level))));
+            written.addAll(write(new SortedQuads(survivors(stack, level)), List.of()));
           }
         }
         long reached = Math.max(sealedAt, generation.sealedVersion);
@@ -123,7 +123,8 @@ final class DurableState {
                     from + inputs.size(),
                     subjects,
                     tables,
-                    checkCancelled)));
+                    checkCancelled),
+                inputs));
       }
       replace(inputs, written);
     } catch (NotWritten failure) {
@@ -145,10 +146,14 @@ final class DurableState {
   }
 
   /** One open segment, or none for no content. */
-  private List<Segment> write(SegmentWriter.Content content) throws IOException {
-    return content.outline().termCount() == 0
-        ? List.of()
-        : List.of(Segment.open(SegmentWriter.write(directory, content), false));
+  private List<Segment> write(SegmentWriter.Content content, List<Segment> replaced)
+      throws IOException {
+    if (content.outline().termCount() == 0) {
+      return List.of();
+    }
+    Path file = SegmentWriter.write(directory, content);
+    replaced.forEach(Segment::retire);
+    return List.of(Segment.open(file, false));
   }
 
   private synchronized void append(long reached, List<Layer> pending, List<Segment> written)

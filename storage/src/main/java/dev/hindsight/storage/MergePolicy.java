@@ -8,11 +8,15 @@ import java.util.Set;
 
 /**
  * Chooses what to merge. A segment is rewritten only once the newer ones, and its own cleared rows,
- * come to half its size. So sizes fall geometrically, and small changes leave big segments alone.
+ * come to an eighth of its size. So sizes fall geometrically, and small changes leave big segments
+ * alone.
  */
 final class MergePolicy {
   /** A smaller segment counts as this big, because each one costs every reader something. */
   private static final long FLOOR_ROWS = 1024;
+
+  /** Rows are read far more often than written, and each large layer costs a probe cache misses. */
+  private static final int RATIO = 8;
 
   private MergePolicy() {}
 
@@ -30,7 +34,7 @@ final class MergePolicy {
             segment.rowsIn(
                 segment.find(graph.hash(), graph.bytes(), 0, graph.bytes().length, scratch));
       }
-      if (newerRows > 0 && 2 * (newerRows + hidden) >= segment.rowCount) {
+      if (newerRows > 0 && RATIO * (newerRows + hidden) >= segment.rowCount) {
         start = i;
       }
       newerRows += Math.max(FLOOR_ROWS, segment.rowCount);

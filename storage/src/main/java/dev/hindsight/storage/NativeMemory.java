@@ -16,6 +16,7 @@ import java.lang.invoke.MethodHandle;
  */
 final class NativeMemory {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final MethodHandle ALIGNED_ALLOC =
       function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
@@ -36,6 +37,11 @@ final class NativeMemory {
     }
     call(MADVISE, start, inHugePages, MADV_HUGEPAGE);
     return start.reinterpret(bytes, arena, memory -> call(FREE, memory));
+  }
+
+  /** Frees the room that whole pages take. They can still be read, and written again. */
+  static void discard(MemorySegment pages) {
+    call(MADVISE, pages, pages.byteSize() - pages.byteSize() % HUGE_PAGE_BYTES, MADV_DONTNEED);
   }
 
   private static MethodHandle function(String name, FunctionDescriptor descriptor) {

@@ -44,7 +44,7 @@ final class PageCache {
   private long serial;
 
   /**
-   * @param memory is touched only as far as it is needed
+   * @param memory from {@link NativeMemory}; it is touched only as far as it is needed
    * @param mayHold whether the cache may grow to so many bytes now
    */
   PageCache(MemorySegment memory, LongPredicate mayHold) {
@@ -102,8 +102,24 @@ final class PageCache {
       slot = oldest;
       oldest = (oldest + 1) % slots;
     } while (filling.get(slot));
-    TICKETS.setVolatile(tables[slot], pages[slot], NO_TICKET);
+    withdraw(slot);
     return slot;
+  }
+
+  private void withdraw(int slot) {
+    TICKETS.setVolatile(tables[slot], pages[slot], NO_TICKET);
+  }
+
+  /** Gives memory back, short of any slot that is being filled. */
+  synchronized void shrinkTo(long bytes) {
+    long before = bytes();
+    while (slots > LEAST_SLOTS && bytes() > bytes && !filling.get(slots - 1)) {
+      withdraw(--slots);
+    }
+    if (bytes() < before) {
+      oldest %= slots;
+      NativeMemory.discard(memory.asSlice(bytes(), before - bytes()));
+    }
   }
 
   synchronized long bytes() {

@@ -101,6 +101,11 @@ final class Segment implements Layer {
     }
   }
 
+  /** See {@link SegmentBytes#retire}. */
+  void retire() {
+    file.retire();
+  }
+
   void verify() throws IOException {
     HindsightException damage = file.damage();
     if (damage != null) {

@@ -18,6 +18,9 @@ sealed interface SegmentBytes permits CopiedFile, PagedFile {
   /** What a read has found, if one has failed. */
   @Nullable HindsightException damage();
 
+  /** Says that it will soon be closed, so that what replaces it may take its share of memory. */
+  default void retire() {}
+
   /** Only once nothing reads any more. It may block. */
   void close();
 }

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Shares out a process's memory for segments, which is as much again as its heap limit. A segment
- * is copied whole while the copies fit in half of that. The others share a cache of pages in the
- * rest. Nothing is mapped, because a mapping shows whatever happens to its file.
+ * is copied whole while the copies fit in three quarters of that. The others share a cache of pages
+ * in the rest. Nothing is mapped, because a mapping shows whatever happens to its file.
  */
 final class SegmentMemory {
   static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory();
@@ -31,8 +31,7 @@ final class SegmentMemory {
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
       opened =
           reserve(bytes)
-              ? CopiedFile.read(
-                  path, channel, checksum, bytes, () -> COPIED_BYTES.addAndGet(-bytes))
+              ? CopiedFile.read(path, channel, checksum, bytes)
               : new PagedFile(path, channel, checksum, PAGES);
       return opened;
     } finally {
@@ -43,9 +42,10 @@ final class SegmentMemory {
   }
 
   private static synchronized boolean reserve(long bytes) {
-    boolean fits =
-        COPIED_BYTES.get() + bytes <= Math.min(BUDGET_BYTES / 2, BUDGET_BYTES - PAGES.bytes());
-    COPIED_BYTES.addAndGet(fits ? bytes : 0);
-    return fits;
+    if (COPIED_BYTES.get() + bytes > BUDGET_BYTES / 4 * 3) {
+      return false;
+    }
+    PAGES.shrinkTo(BUDGET_BYTES - COPIED_BYTES.addAndGet(bytes));
+    return true;
   }
 }

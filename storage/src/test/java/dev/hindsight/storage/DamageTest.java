@@ -34,8 +34,8 @@ class DamageTest {
   private Path shard() {
     Path folder = scratch.resolve("shard");
     try (ShardStore store = ShardStore.open(folder)) {
-      store.apply(1, Quads.loading(scratch, Quads.range(0, 3000)));
-      store.apply(2, Change.of(List.of(), Quads.range(0, 3), Quads.range(5000, 5010)));
+      store.apply(1, Quads.loading(scratch, Quads.range(0, 9000)));
+      store.apply(2, Change.of(List.of(), Quads.range(0, 3), Quads.range(15_000, 15_010)));
       store.flush();
       store.awaitIdle();
     }
@@ -82,7 +82,7 @@ class DamageTest {
       Files.write(file, sound);
     }
     try (ShardStore store = ShardStore.open(folder)) {
-      assertEquals(3007, Quads.all(store, 2).size());
+      assertEquals(9007, Quads.all(store, 2).size());
     }
   }
 

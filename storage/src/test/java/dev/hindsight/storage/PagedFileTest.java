@@ -19,37 +19,43 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PagedFileTest {
-  private static final int SLOTS = 8;
+  private static final int SLOTS = 1100;
 
   @TempDir Path scratch;
 
   @Test
-  void readersSeeTheFileWhileOthersEvictItsPages() throws IOException {
-    byte[] bytes = new byte[40 * PageCache.PAGE_BYTES + 77];
+  void readersSeeTheFileWhileOthersEvictItsPagesAndShrinkTheCache() throws IOException {
+    byte[] bytes = new byte[1500 * PageCache.PAGE_BYTES + 77];
     new Random(1).nextBytes(bytes);
     Path path = Files.write(scratch.resolve("file"), bytes);
     int size = bytes.length - StoredFile.FOOTER_BYTES;
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, 0, size);
     PageCache cache =
-        new PageCache(Arena.ofAuto().allocate((long) SLOTS * PageCache.PAGE_BYTES), _ -> true);
+        new PageCache(
+            NativeMemory.allocate((long) SLOTS * PageCache.PAGE_BYTES, Arena.ofAuto()), _ -> true);
     PagedFile file = new PagedFile(path, FileChannel.open(path), (int) checksum.getValue(), cache);
 
-    IntStream.range(0, SLOTS / 2)
+    IntStream.range(0, 4)
         .mapToObj(
             seed ->
                 CompletableFuture.runAsync(
-                    () -> compare(file, bytes, new Random(seed)), Thread.ofPlatform()::start))
+                    () -> compare(cache, file, bytes, new Random(seed)),
+                    Thread.ofPlatform()::start))
         .toList()
         .forEach(CompletableFuture::join);
 
-    assertEquals(SLOTS * PageCache.PAGE_BYTES, cache.bytes());
+    cache.shrinkTo(0);
+    assertTrue(cache.bytes() < SLOTS * PageCache.PAGE_BYTES / 2);
     file.close();
   }
 
-  private static void compare(PagedFile file, byte[] bytes, Random random) {
+  private static void compare(PageCache cache, PagedFile file, byte[] bytes, Random random) {
     ByteBuffer expected = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     for (int round = 0; round < 50_000; round++) {
+      if (round % 5_000 == 0) {
+        cache.shrinkTo(0);
+      }
       byte[] some = new byte[Long.BYTES + random.nextInt(2 * PageCache.PAGE_BYTES)];
       int at = random.nextInt((int) file.size() - some.length + 1);
       assertEquals(expected.getLong(at), file.getLong(at));

@@ -23,7 +23,8 @@ import java.util.zip.GZIPInputStream;
 /**
  * Prints the figures of docs/storage-format.md. The arguments are an empty scratch folder, and
  * either a number of edges to generate or files of simple gzipped N-Triples, which all go into one
- * shard. With {@code -Dcache=MEGABYTES}, below half the heap, it is read through a page cache.
+ * shard. With {@code -Dcache=MEGABYTES}, below a quarter of the heap, it is read through a page
+ * cache.
  */
 final class StorageMeasurement {
   private static final int PROBES = 1 << 18;
