@@ -387,7 +387,7 @@ final class RemoteOperator implements Operator {
         }
       }
     }
-    memory.pending.forEach(sent -> sent.call.close());
+    memory.pending.forEach(sent -> sent.call.stop());
     return wanted;
   }
 

@@ -80,14 +80,14 @@ class LostCopyTest implements Network {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "OFFSET 1 LIMIT 2000"})
-  void copiesThatDisagreeAreNeverMixed(String limit) {
+  @ValueSource(strings = {"}", "} OFFSET 1 LIMIT 2000", "FILTER(RAND() < 2) } LIMIT 2000"})
+  void copiesThatDisagreeAreNeverMixed(String ending) {
     first.insert(0, quads(0, 3000));
     second.insert(0, quads(3000, 6000));
     var failure =
         assertThrows(
             HindsightException.class,
-            () -> select("SELECT * { ?s ?p ?o } " + limit, 64, false, 900));
+            () -> select("SELECT * { ?s ?p ?o " + ending, 64, false, 900));
     assertEquals(ErrorCode.STORE_UNREACHABLE, failure.code());
   }
 

@@ -8,6 +8,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.Run;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ public final class Page {
   static final int UNBOUND = 0;
   static final int NEW_TERM = 1;
   static final int FIRST_REFERENCE = 2;
+  private static final int ROWS_PER_BREATH = 1024;
 
   private final Decoder in;
   private final long cursor;
@@ -118,6 +120,7 @@ public final class Page {
     HashStream128 stream = hasher.hashStream();
     Slice slice = new Slice();
     for (int row = 0; row < rows; row++) {
+      breatheAt(row);
       stream.reset().putLong(ahead.number());
       for (int i = 0; i < outputs; i++) {
         int cell = ahead.below(FIRST_REFERENCE + seen.size());
@@ -140,11 +143,18 @@ public final class Page {
     return prints;
   }
 
+  private static void breatheAt(int row) {
+    if (row % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
+      Fiber.breathe();
+    }
+  }
+
   private void readRows(Terms terms, int[] keys, int keyCount, int[][] columns, int from) {
     Slice slice = new Slice();
     int[] seen = new int[Math.min(64, rows * (columns.length - 1))];
     int seenCount = 0;
     for (int row = from; row < from + rows; row++) {
+      breatheAt(row - from);
       columns[0][row] = keys[in.below(keyCount)];
       for (int i = 1; i < columns.length; i++) {
         int cell = in.below(FIRST_REFERENCE + seenCount);

@@ -4,8 +4,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * One client's connection. It keeps reading while a request runs, because that is how a lost client
  * is noticed, and stops only when too much input is waiting.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelDuplexHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int IDLE_MINUTES = 30;
   private static final int LINGER_SECONDS = 30;
@@ -211,6 +212,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.eventLoop().execute(this::takePipelined);
       }
     }
+  }
+
+  /** Breaks off an answer that has begun. TLS would otherwise say goodbye as if it were whole. */
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    if (current != null && current.response().isCommitted() && !current.response().hasEnded()) {
+      current.interrupt(new HindsightException(ErrorCode.CANCELLED, "the connection is closing"));
+    }
+    context.close(promise);
   }
 
   @Override
