@@ -63,6 +63,17 @@ final class Delivery<T> {
     return result;
   }
 
+  /** As {@link #run()}, but the first offer goes through a relay, which stands for any member. */
+  CompletableFuture<T> runThrough(Relays relays, String relay) {
+    Timers.run(
+        home,
+        () -> {
+          offerAfter(patienceMillis);
+          await(relay, relays.submit(relay, request, leftMillis));
+        });
+    return result;
+  }
+
   /** Whether an offer that was not answered may have reached a member. Ask in a callback. */
   boolean maybeTaken() {
     return maybeTaken || !awaited.isEmpty();
@@ -77,7 +88,7 @@ final class Delivery<T> {
       return;
     }
     offerAfter(patienceMillis);
-    if (awaited.size() == order.size()) {
+    if (awaited.containsAll(order)) {
       return;
     }
     if (order != members.preferred()) {
@@ -85,39 +96,44 @@ final class Delivery<T> {
       order = members.preferred();
       turn = 0;
     }
-    while (!awaited.add(order.get(turn % order.size()))) {
+    while (awaited.contains(order.get(turn % order.size()))) {
       turn++;
     }
     String member = order.get(turn++ % order.size());
+    await(member, members.call(member, request, leftMillis));
+  }
+
+  private void await(String member, CompletableFuture<byte[]> call) {
+    awaited.add(member);
     int offer = ++offers;
-    members
-        .call(member, request, leftMillis)
-        .whenComplete(
-            (reply, failure) ->
-                Timers.run(
-                    home,
-                    () -> {
-                      awaited.remove(member);
-                      if (result.isDone()) {
-                        return;
+    call.whenComplete(
+        (reply, failure) ->
+            Timers.run(
+                home,
+                () -> {
+                  awaited.remove(member);
+                  if (result.isDone()) {
+                    return;
+                  }
+                  try {
+                    if (failure == null) {
+                      if (order.contains(member)) {
+                        members.prefer(List.of(member));
                       }
-                      try {
-                        if (failure == null) {
-                          members.prefer(List.of(member));
-                          requireNonNull(timer).cancel(false);
-                          result.complete(reader.apply(new Decoder(reply)));
-                          return;
-                        }
-                        note(HindsightException.of(failure));
-                        if (offer == offers) {
-                          requireNonNull(timer).cancel(false);
-                          offerAfter(offer < order.size() ? 0 : backOff());
-                        }
-                      } catch (HindsightException refusal) {
-                        requireNonNull(timer).cancel(false);
-                        result.completeExceptionally(refusal);
-                      }
-                    }));
+                      requireNonNull(timer).cancel(false);
+                      result.complete(reader.apply(new Decoder(reply)));
+                      return;
+                    }
+                    note(HindsightException.of(failure));
+                    if (offer == offers) {
+                      requireNonNull(timer).cancel(false);
+                      offerAfter(offer < order.size() ? 0 : backOff());
+                    }
+                  } catch (HindsightException refusal) {
+                    requireNonNull(timer).cancel(false);
+                    result.completeExceptionally(refusal);
+                  }
+                }));
   }
 
   private long backOff() {

@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes snapshots for gateways, so that the ledger serves a few readers instead of hundreds. It
- * keeps nothing on disk, and answers each request from a round that began after it arrived.
+ * keeps nothing on disk, and answers each request from a round that began after it arrived. It also
+ * passes their commands on.
  */
 public final class Relay {
   private final CatalogCopy copy = new CatalogCopy();
@@ -28,6 +29,8 @@ public final class Relay {
   /** Serves until the network is closed. It sends nothing until it is asked. */
   public static void start(Network network, List<String> members) {
     network.serve(Service.RELAY, new Relay(network, members)::read);
+    network.serve(
+        Service.RELAYED_COMMAND, new RelayedCommands(LedgerClient.connect(network, members)));
   }
 
   /** From a reader's id and version, gives a pace and the news up to a snapshot's version. */

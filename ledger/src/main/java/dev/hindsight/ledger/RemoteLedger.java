@@ -29,6 +29,7 @@ final class RemoteLedger implements LedgerClient {
   private final Members leaderFirst;
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
+  private final Relays relays;
   private final Snapshots snapshots;
   private final Semaphore openCommands = new Semaphore(MAX_OPEN_COMMANDS);
   private volatile boolean closed;
@@ -36,12 +37,9 @@ final class RemoteLedger implements LedgerClient {
   RemoteLedger(Network network, List<String> members, List<String> relays) {
     leaderFirst = new Members(network, members);
     quickestFirst = new Members(network, members);
+    this.relays = new Relays(network, relays);
     snapshots =
-        new Snapshots(
-            new Members(network, members),
-            copy,
-            new Relays(network, relays),
-            Pacer.newReaderId(false));
+        new Snapshots(new Members(network, members), copy, this.relays, Pacer.newReaderId(false));
   }
 
   @Override
@@ -76,8 +74,8 @@ final class RemoteLedger implements LedgerClient {
     Delivery<Receipt> delivery =
         new Delivery<>(
             leaderFirst, request, SUBMIT_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, Receipt::decode);
-    return delivery
-        .run()
+    List<String> relay = relays.usable(1);
+    return (relay.isEmpty() ? delivery.run() : delivery.runThrough(relays, relay.getFirst()))
         .handle(
             (receipt, failure) -> {
               openCommands.release();

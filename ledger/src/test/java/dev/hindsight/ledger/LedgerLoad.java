@@ -129,8 +129,11 @@ final class LedgerLoad {
     List<Command.Holder> holders = Writes.incarnateAll(command -> writer.submit(command).join(), 0);
     repeat(
         1, _ -> holders.forEach(holder -> writer.submit(new Command.Applied(holder, fresh.get()))));
-    repeat(Integer.parseInt(arguments[2]), due -> write(writer, holders, due));
     AtomicInteger turn = new AtomicInteger();
+    clients.forEach(client -> client.snapshot().join());
+    repeat(
+        Integer.parseInt(arguments[2]),
+        due -> write(clients.get(turn.incrementAndGet() % clients.size()), holders, due));
     repeat(
         Integer.parseInt(arguments[3]),
         due -> {

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
@@ -43,6 +44,48 @@ final class RelayTest {
       Fiber.await(reader.snapshot());
       ledger.write(5);
       assertFresh(ledger, reader);
+    }
+  }
+
+  private static Command setting(TestLedger ledger) {
+    return new Command.Amend(Writes.id(ledger.read().version()), new Change.Setting("key", "set"));
+  }
+
+  @Test
+  void aRelayPassesCommandsOn(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      Relay.start(ledger.networks.start("r0"), ledger.names);
+      LedgerClient writer =
+          LedgerClient.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
+
+      Outcome outcome = Fiber.await(writer.submit(setting(ledger)));
+
+      assertEquals(ledger.read().version(), ((Outcome.Committed) outcome).version());
+    }
+  }
+
+  @Test
+  void aCommandWhoseAnswerARelayLosesRunsOnce(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      RelayedCommands relay = new RelayedCommands(ledger.client);
+      CompletableFuture<byte[]> passedOn = new CompletableFuture<>();
+      ledger
+          .networks
+          .start("r0")
+          .serve(
+              Service.RELAYED_COMMAND,
+              request -> {
+                relay.handle(request).thenAccept(passedOn::complete);
+                return new CompletableFuture<>();
+              });
+      LedgerClient writer = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
+      long before = ledger.read().version();
+
+      Outcome outcome = Fiber.await(writer.submit(setting(ledger)));
+      passedOn.join();
+
+      assertEquals(before + 1, ((Outcome.Committed) outcome).version());
+      assertEquals(before + 1, ledger.read().version());
     }
   }
 

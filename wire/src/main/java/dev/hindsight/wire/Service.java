@@ -9,5 +9,6 @@ public enum Service {
   PLANNER,
   GUARD,
   NODE,
-  RELAY
+  RELAY,
+  RELAYED_COMMAND
 }
