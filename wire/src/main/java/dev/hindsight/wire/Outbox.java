@@ -26,7 +26,7 @@ final class Outbox implements Runnable {
     frame.writeTo(chunk);
     if (!flushDue) {
       flushDue = true;
-      Flushes.of((SingleThreadEventLoop) channel.eventLoop()).add(this);
+      ((SingleThreadEventLoop) channel.eventLoop()).executeAfterEventLoopIteration(this);
     }
   }
 
