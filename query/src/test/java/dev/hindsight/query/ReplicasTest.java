@@ -1,8 +1,14 @@
 package dev.hindsight.query;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.wire.NettyNetwork;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplicasTest {
@@ -23,6 +29,23 @@ class ReplicasTest {
 
     copies.answered(false, start + 200 * MILLI);
     assertFalse(copies.isCongested(start + 700 * MILLI));
+  }
+
+  @Test
+  void ofManyCopiesTheNearestComeFirstAndTheVotersAreKept() {
+    List<String> byDistance = List.of("cell", "zone", "far", "farther", "voter");
+    Layout layout = Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter"))));
+    for (String follower : byDistance.subList(0, 4).reversed()) {
+      layout = layout.with(new LayoutChange.AddFollower(0, follower));
+    }
+    try (NettyNetwork network = new NettyNetwork("test", "gateway", 1, null)) {
+      network.measureBy(byDistance::indexOf);
+
+      Replicas.Node[] used = new Replicas(network).view().copies(layout, layout.shard(0)).nodes();
+
+      assertEquals(
+          List.of("cell", "zone", "far", "voter"), Stream.of(used).map(copy -> copy.name).toList());
+    }
   }
 
   @Test
