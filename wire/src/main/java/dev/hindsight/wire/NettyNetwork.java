@@ -126,25 +126,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     long deadlineNanos =
         System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
-    EventExecutor origin = Fiber.currentLoop();
-    if (service == Service.FRAGMENT && origin != null && sharesConnections()) {
-      Switchboard owner = ownerOf(node);
-      if (owner.loop() != origin) {
-        CompletableFuture<byte[]> there = new CompletableFuture<>();
-        there.whenComplete(
-            (bytes, failure) ->
-                origin.execute(
-                    () -> {
-                      if (failure == null) {
-                        reply.complete(bytes);
-                      } else {
-                        reply.completeExceptionally(failure);
-                      }
-                    }));
-        owner.loop().execute(() -> owner.peer(node).call(service, request, deadlineNanos, there));
-        return reply;
-      }
-    }
     if (!withPeer(node, peer -> peer.call(service, request, deadlineNanos, reply))) {
       reply.completeExceptionally(
           new HindsightException(ErrorCode.NODE_UNREACHABLE, self + " is stopping"));
@@ -161,14 +142,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     withPeer(node, peer -> peer.send(frame));
   }
 
-  private static boolean sharesConnections() {
-    return Boolean.getBoolean("hindsight.sharedConnections");
-  }
-
-  private Switchboard ownerOf(String node) {
-    return boards.get(Math.floorMod(node.hashCode(), boards.size()));
-  }
-
   /** Other threads reach a given node through one loop, which keeps their messages in order. */
   private boolean withPeer(String node, Consumer<Peer> action) {
     if (closed) {
@@ -179,7 +152,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       action.accept(own.peer(node));
       return true;
     }
-    Switchboard board = ownerOf(node);
+    Switchboard board = boards.get(Math.floorMod(node.hashCode(), boards.size()));
     try {
       board.loop().execute(() -> action.accept(board.peer(node)));
       return true;
