@@ -27,6 +27,23 @@ raised the limit to 36. Past that, an unexplained answer still counts as wrong, 
 Power cuts use an ext4 image for each node, shut down without flushing (`EXT4_IOC_SHUTDOWN`). Killing
 processes is no test of fsync, since the page cache survives them.
 
+## Testing P4
+
+The first workload could not have failed P4: under 1% of its queries ran a learned plan, and its plans differed little.
+So a **fork** was added. It leads to a hub of thousands of ends on one side and to two ends on the other, one hop behind
+the constant, where no count shows it. Traffic asks about forks with the hub on the left until a plan is learned, and then
+about those with the hub on the right. Shape, class and counts stay the same, and all history is now wrong.
+
+Medians in ms, with the planners' traffic delayed by 20 to 30 s (seed 1002, 19 processes on four cores):
+
+| Seconds after the turn | 0 to 10 | 10 to 30 | 30 to 60 | from 60 |
+|---|---|---|---|---|
+| Chosen plan | 14.8 | 5.2 | 5.3 | 4.9 |
+| `planner=baseline` | 5.3 | 3.9 | 4.3 | 5.0 |
+
+A proxy cannot drop single samples without parsing them, and gateways send again what a reset connection lost. So
+"90% lost" is two things: nine packets in ten reset their connection, and the planners' files are cut to a tenth.
+
 ## Planted bugs
 
 Each was a patch of one line to a scratch copy of the server. All ran with `--seed 1 --reads 80 --writes 25`.

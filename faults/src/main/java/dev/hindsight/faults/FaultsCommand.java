@@ -78,6 +78,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--relays", description = "Nodes that read the ledger for gateways.")
   private int relays = 0;
 
+  @Option(names = "--cells", description = "Groups of nodes that each hold all the data.")
+  private int cells = 0;
+
   @Option(names = "--nodes", description = "Processes; 0 gives each role its own.")
   private int nodes = 6;
 
@@ -168,6 +171,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--shards=" + shards,
                 "--replicas=" + replicas,
                 "--relays=" + relays,
+                "--cells=" + cells,
                 "--port=" + port,
                 "--node-port=" + (port + 10),
                 "--loops=gateway=2",
