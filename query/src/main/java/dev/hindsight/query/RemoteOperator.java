@@ -109,7 +109,7 @@ final class RemoteOperator implements Operator {
       forget(run, memory);
       if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
         // Page by page, a row is left to the first store that holds it, so all must be asked.
-        pending.forEach(sent -> sent.call.stop());
+        pending.forEach(sent -> sent.call.close());
         return join(run, input, stores, false, sink);
       }
       return stream(run, memory, pages, keyed, unkeyed);

@@ -48,6 +48,11 @@ public final class Lane {
   /** Until it has finished so many, a loop is slow only because its code is not yet compiled. */
   private static final int COLD_REQUESTS = 5000;
 
+  /** The first take about a second, so more who waited for them would only be refused late. */
+  private static final int FIRST_REQUESTS = 100;
+
+  private static final int FIRST_ROOM = 32;
+
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
     long nanos();
@@ -144,7 +149,7 @@ public final class Lane {
     int room =
         isShedding(now)
             ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
-            : size.room();
+            : pace.total() < FIRST_REQUESTS && size.slowWidth() > 0 ? FIRST_ROOM : size.room();
     ArrayDeque<Ticket> own = queues.get(client);
     // A newcomer waits for one turn of each other client, however long their queues are.
     if (own == null ? queues.size() >= room : own.size() >= room / queues.size()) {

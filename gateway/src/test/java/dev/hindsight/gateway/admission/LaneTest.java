@@ -191,6 +191,13 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void aLaneThatHasJustStartedQueuesFew() {
+    IntStream.range(0, 1000).forEach(_ -> arrive("a"));
+
+    assertEquals(1000 - 96 - 32, refused.size());
+  }
+
+  @Test
   void refusalsAreSpacedOnlyWhenTheyFlood() {
     for (int i = 0; i < 4000; i++) {
       now += SECOND / 4000;
@@ -213,6 +220,7 @@ class LaneTest implements Lane.Clock {
 
   @Test
   void aWaiterIsRefusedOnceItHasWaitedTooLong() {
+    IntStream.range(0, 100).forEach(_ -> lane.enter("quick").leave());
     IntStream.range(0, 400).forEach(_ -> lane.enter("stuck"));
     Lane.Ticket last = lane.enter("stuck");
     run();
