@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.wire.Fiber;
 import java.lang.foreign.MemorySegment;
@@ -40,6 +42,11 @@ public final class Delivered implements AutoCloseable {
 
   private @Nullable Longs table;
   private long owed;
+
+  /** What the fingerprints and the slots should add up to, since a file may be damaged. */
+  private long takenSum;
+
+  private long tableSum;
 
   /** The rows that a plain LIMIT still allows, or {@link #NO_LIMIT}. */
   private long allowed;
@@ -87,6 +94,9 @@ public final class Delivered implements AutoCloseable {
       page.drop(unwanted);
     }
     allowed -= allowed == NO_LIMIT ? 0 : kept / 2;
+    for (int at = 0; at < kept; at += 2) {
+      takenSum += check(prints[at], prints[at + 1], 1);
+    }
     if (taken != null && !taken.add(prints, kept)) {
       taken.close();
       taken = null;
@@ -116,7 +126,14 @@ public final class Delivered implements AutoCloseable {
 
   /** Whether the rows taken from earlier copies are known to fit with those of the present one. */
   public boolean isBorneOut() {
-    return owed == 0 || allowed != NO_LIMIT;
+    if (owed > 0 && allowed == NO_LIMIT) {
+      return false;
+    }
+    Longs slots = table;
+    if (slots != null) {
+      requireIntact(Fiber.inOneGo(slots.size(), () -> sum(slots.contents())) == tableSum);
+    }
+    return true;
   }
 
   @Override
@@ -126,20 +143,52 @@ public final class Delivered implements AutoCloseable {
 
   private long owe(MemorySegment slots, MemorySegment prints) {
     long rows = 0;
+    long sum = 0;
+    tableSum = 0;
     for (long at = 0; at < prints.byteSize(); at += PRINT_BYTES) {
       long high = prints.get(JAVA_LONG, at);
       long low = prints.get(JAVA_LONG, at + Long.BYTES);
+      sum += check(high, low, 1);
       long slot = find(slots, high, low);
       long count = slots.getAtIndex(JAVA_LONG, slot + 2);
       // A copy may leave repeats out of a distinct fragment, so each is owed once.
       if (count == 0 || !fragment.distinct()) {
-        slots.setAtIndex(JAVA_LONG, slot, high);
-        slots.setAtIndex(JAVA_LONG, slot + 1, low);
-        slots.setAtIndex(JAVA_LONG, slot + 2, Math.max(1, count) + 1);
+        set(slots, slot, high, low, count, Math.max(1, count) + 1);
         rows++;
       }
     }
+    requireIntact(sum == takenSum);
     return rows;
+  }
+
+  private void set(MemorySegment slots, long slot, long high, long low, long from, long to) {
+    slots.setAtIndex(JAVA_LONG, slot, high);
+    slots.setAtIndex(JAVA_LONG, slot + 1, low);
+    slots.setAtIndex(JAVA_LONG, slot + 2, to);
+    tableSum += check(high, low, to) - check(high, low, from);
+  }
+
+  private static long sum(MemorySegment slots) {
+    long sum = 0;
+    for (long slot = 0; slot < slots.byteSize() / Long.BYTES; slot += SLOT_LONGS) {
+      sum +=
+          check(
+              slots.getAtIndex(JAVA_LONG, slot),
+              slots.getAtIndex(JAVA_LONG, slot + 1),
+              slots.getAtIndex(JAVA_LONG, slot + 2));
+    }
+    return sum;
+  }
+
+  private static long check(long high, long low, long count) {
+    return count == 0 ? 0 : Hashing.xxh3_64().hashLongLongLongToLong(high, low, count);
+  }
+
+  private static void requireIntact(boolean intact) {
+    if (!intact) {
+      throw new HindsightException(
+          ErrorCode.CORRUPT, "the gateway's notes on a long result were damaged");
+    }
   }
 
   /**
@@ -152,7 +201,7 @@ public final class Delivered implements AutoCloseable {
       long slot = find(slots, prints[at], prints[at + 1]);
       long count = slots.getAtIndex(JAVA_LONG, slot + 2);
       if (count > 1) {
-        slots.setAtIndex(JAVA_LONG, slot + 2, count - 1);
+        set(slots, slot, prints[at], prints[at + 1], count, count - 1);
         owed--;
         unwanted.set(at / 2);
       } else if (kept / 2 == allowed) {

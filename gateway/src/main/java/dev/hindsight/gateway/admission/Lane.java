@@ -203,7 +203,8 @@ public final class Lane {
   private boolean hasSpace(long now) {
     if (running.size() >= width
         && slow < size.slowWidth()
-        && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * pace.usualNanos())) {
+        && now - running.getFirst().sinceNanos
+            > Math.max(SLOW_NANOS, 4 * (long) pace.usualNanos())) {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
