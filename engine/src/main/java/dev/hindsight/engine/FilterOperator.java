@@ -12,9 +12,6 @@ final class FilterOperator implements Operator {
   private static final int REMEMBERED = 1 << 12;
   private static final int MIN_ROWS_TO_REMEMBER = 256;
 
-  /** Reading a term and testing it is about as much work as passing on this many rows. */
-  private static final int ROWS_PER_TEST = 5;
-
   /** Outcomes by id. An empty place has {@link Terms#UNBOUND}, which is therefore never kept. */
   private record Outcomes(int[] ids, boolean[] passes) {}
 
@@ -53,7 +50,7 @@ final class FilterOperator implements Operator {
     if (row % ShardRun.WARMED == 0) {
       run.willRead(input, slots, row);
     }
-    run.passed(ROWS_PER_TEST);
+    run.passed(condition.effort());
     return condition.test(run, input.columns(), row);
   }
 }

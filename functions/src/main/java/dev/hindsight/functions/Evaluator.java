@@ -15,10 +15,18 @@ public interface Evaluator {
   /** The effective boolean value in one row. An error is false. */
   boolean test(Scope scope, int[][] columns, int row);
 
+  /** One test is about as much work as passing on this many rows. */
+  int effort();
+
   /** Compiles an expression that holds no {@link Expression.Exists}. */
   static Evaluator compile(Expression expression) {
     Formula formula = Formulas.compile(expression);
     return new Evaluator() {
+      @Override
+      public int effort() {
+        return formula instanceof WordSearch ? 1 : 5;
+      }
+
       @Override
       public int value(Scope scope, int[][] columns, int row) {
         return formula.id(Row.of(scope, columns, row));

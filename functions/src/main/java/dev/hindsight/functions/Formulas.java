@@ -46,6 +46,11 @@ final class Formulas {
     };
   }
 
+  /** Whether it is a term that stays the same throughout a run. */
+  static boolean isFixed(Expression expression) {
+    return expression instanceof Operand.Constant || expression instanceof Operand.Parameter;
+  }
+
   private static Formula call(String function, List<Expression> arguments) {
     Formula[] in = arguments.stream().map(Formulas::compile).toArray(Formula[]::new);
     return switch (function) {
@@ -88,16 +93,16 @@ final class Formulas {
       case "strlen" -> unary(in, Strings::length);
       case "substr" -> variadic(in, (_, values) -> Strings.substring(values));
       case "ucase" -> unary(in, term -> Strings.map(term, text -> text.toUpperCase(Locale.ROOT)));
-      case "lcase" -> unary(in, Strings::lowerCase);
+      case "lcase" -> unary(in, term -> Strings.map(term, text -> text.toLowerCase(Locale.ROOT)));
       case "strstarts" -> relation(in, Strings::startsWith);
       case "strends" -> relation(in, Strings::endsWith);
-      case "contains" -> relation(in, Strings::contains);
+      case "contains" -> WordSearch.orElse(relation(in, Strings::contains), false, arguments);
       case "strbefore" -> binary(in, (text, part) -> Strings.beside(text, part, true));
       case "strafter" -> binary(in, (text, part) -> Strings.beside(text, part, false));
       case "encode_for_uri" -> unary(in, Strings::encodeForUri);
       case "concat" -> variadic(in, (_, values) -> Strings.concat(values));
       case "langmatches" -> relation(in, Strings::languageMatches);
-      case "regex" -> variadic(in, Regex::matches);
+      case "regex" -> WordSearch.orElse(variadic(in, Regex::matches), true, arguments);
       case "replace" -> variadic(in, Regex::replace);
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
       case "sha1", "sha256", "sha384", "sha512" ->
@@ -141,10 +146,7 @@ final class Formulas {
           }
           return terms;
         };
-    if (in.length <= MAX_UNHASHED
-        || !arguments.stream()
-            .skip(1)
-            .allMatch(it -> it instanceof Operand && !(it instanceof Operand.Variable))) {
+    if (in.length <= MAX_UNHASHED || !arguments.stream().skip(1).allMatch(Formulas::isFixed)) {
       return row -> Comparisons.isAmong(in[0].term(row), listed.apply(row));
     }
     return row -> {

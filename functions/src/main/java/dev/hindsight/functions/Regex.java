@@ -1,12 +1,9 @@
 package dev.hindsight.functions;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,28 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** REGEX and REPLACE for one pattern. A match that backtracks for long can be stopped. */
 final class Regex {
-  private static final Pattern PLAIN_WORDS = Pattern.compile("[a-zA-Z0-9 _,:;/-]*");
-
   private final Term source;
   private final Term flags;
   private final @Nullable Pattern pattern;
-
-  /** The pattern, if it is plain ASCII text that a substring search can find. */
-  private final byte @Nullable [] words;
-
-  private final boolean ignoresCase;
 
   Regex(Term source, Term flags) {
     this.source = source;
     this.flags = flags;
     boolean strings = source.kind() == TermKind.STRING && flags.kind() == TermKind.STRING;
     pattern = strings ? XpathRegex.compile(source.text(), flags.text()) : null;
-    ignoresCase = flags.text().contains("i");
-    boolean plain = PLAIN_WORDS.matcher(source.text()).matches() && !flags.text().contains("x");
-    words =
-        plain
-            ? (ignoresCase ? source.text().toLowerCase(Locale.ROOT) : source.text()).getBytes(UTF_8)
-            : null;
   }
 
   boolean isFor(Term otherSource, Term otherFlags) {
@@ -46,13 +30,6 @@ final class Regex {
     Regex regex = row.regex(values[1], values.length > 2 ? values[2] : Strings.EMPTY);
     if (regex.pattern == null || !Strings.isString(values[0])) {
       return null;
-    }
-    if (regex.words != null) {
-      boolean found = Strings.occursIn(values[0], regex.words, 0, regex.ignoresCase);
-      // Some letters outside ASCII, such as the Kelvin sign, are another case of one inside it.
-      if (found || !regex.ignoresCase || Strings.isAscii(values[0])) {
-        return Term.bool(found);
-      }
     }
     return Term.bool(find(regex.pattern.matcher(new WatchedText(values[0].text(), row.scope()))));
   }

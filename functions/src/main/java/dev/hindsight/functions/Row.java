@@ -4,6 +4,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The solution being evaluated, with one run's scratch space. A run reuses it for every row. */
 final class Row {
@@ -15,6 +16,8 @@ final class Row {
   private final Scope scope;
   private int[][] columns = {};
   private int index;
+  private @Nullable WordSearch lastSearch;
+  private @Nullable Word lastWord;
 
   private Row(Scope scope) {
     this.scope = scope;
@@ -37,8 +40,21 @@ final class Row {
   }
 
   Term term(int id) {
+    return read(id).toTerm();
+  }
+
+  /** A term's bytes, until the next read. */
+  Slice read(int id) {
     scope.terms().read(id, slice);
-    return slice.toTerm();
+    return slice;
+  }
+
+  @Nullable Word word(WordSearch search) {
+    if (search != lastSearch) {
+      lastWord = scope.local(search, () -> search.word(this)).orElse(null);
+      lastSearch = search;
+    }
+    return lastWord;
   }
 
   Regex regex(Term pattern, Term flags) {

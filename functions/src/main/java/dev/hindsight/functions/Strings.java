@@ -11,7 +11,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Locale;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class Strings {
 
   /** Where the text starts in the term's bytes. */
   static int start(Term term) {
-    return term.kind().isQualified() ? new Slice().set(term).textOffset() : 1;
+    return new Slice().set(term).textOffset();
   }
 
   static boolean isString(Term term) {
@@ -97,54 +96,7 @@ final class Strings {
   }
 
   static @Nullable Boolean contains(Term text, Term part) {
-    return compatible(text, part)
-        ? Boolean.valueOf(occursIn(text, part.bytes(), start(part), false))
-        : null;
-  }
-
-  /**
-   * Whether the text holds the bytes of a part, from some index on. In UTF-8 they can only match
-   * whole characters.
-   *
-   * @param lowered whether to read the text's ASCII letters in lower case
-   */
-  static boolean occursIn(Term text, byte[] part, int from, boolean lowered) {
-    byte[] bytes = text.bytes();
-    int length = part.length - from;
-    for (int at = start(text); at + length <= bytes.length; at++) {
-      int same = 0;
-      while (same < length
-          && part[from + same] == (lowered ? lowered(bytes[at + same]) : bytes[at + same])) {
-        same++;
-      }
-      if (same == length) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  static boolean isAscii(Term term) {
-    int all = 0;
-    for (byte next : term.bytes()) {
-      all |= next;
-    }
-    return all >= 0;
-  }
-
-  static @Nullable Term lowerCase(Term term) {
-    if (!isString(term) || !isAscii(term)) {
-      return map(term, text -> text.toLowerCase(Locale.ROOT));
-    }
-    byte[] bytes = term.bytes().clone();
-    for (int at = start(term); at < bytes.length; at++) {
-      bytes[at] = lowered(bytes[at]);
-    }
-    return Term.wrap(bytes);
-  }
-
-  private static byte lowered(byte letter) {
-    return letter >= 'A' && letter <= 'Z' ? (byte) (letter + 'a' - 'A') : letter;
+    return compatible(text, part) ? Boolean.valueOf(text.text().contains(part.text())) : null;
   }
 
   /** STRBEFORE or STRAFTER. */

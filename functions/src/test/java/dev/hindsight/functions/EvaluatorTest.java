@@ -9,10 +9,13 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,45 @@ class EvaluatorTest {
         IntStream.range(0, written.length).<Expression>mapToObj(Operand.Variable::new).toList();
     String name = function.replace("xsd:", TermKind.XSD);
     return Evaluator.compile(new Expression.Call(name, variables)).value(scope, columns, 0);
+  }
+
+  @Test
+  void aSearchOnBytesAgreesWithTheGeneralFunctions() {
+    Random random = new Random(2);
+    String letters = "aAbBkK @`iI.\u212A\u0130\u00E9";
+    IntFunction<String> draw =
+        most ->
+            random
+                .ints(random.nextInt(most), 0, random.nextBoolean() ? 4 : letters.length())
+                .mapToObj(at -> letters.substring(at, at + 1))
+                .collect(Collectors.joining());
+    for (int i = 0; i < 50_000; i++) {
+      String text = draw.apply(24);
+      List<Term> terms =
+          List.of(
+              List.of(Term.string(text), Term.language(text, "ab"), Term.iri(text)).get(i % 3),
+              Term.string(draw.apply(5)),
+              Term.string(List.of("", "i", "x").get(random.nextInt(3))));
+      int[][] columns =
+          terms.stream().map(term -> new int[] {scope.terms().intern(term)}).toArray(int[][]::new);
+      Expression searched = new Operand.Variable(0);
+      for (String around : List.of("str", "lcase")) {
+        searched =
+            random.nextInt(3) == 0 ? new Expression.Call(around, List.of(searched)) : searched;
+      }
+      String function = random.nextBoolean() ? "regex" : "contains";
+      int count = function.equals("regex") ? 3 : 2;
+      List<Expression> fixed =
+          List.of(searched, new Operand.Constant(terms.get(1)), new Operand.Constant(terms.get(2)));
+      List<Expression> varying =
+          List.of(searched, new Operand.Variable(1), new Operand.Variable(2));
+      assertEquals(
+          Evaluator.compile(new Expression.Call(function, varying.subList(0, count)))
+              .value(scope, columns, 0),
+          Evaluator.compile(new Expression.Call(function, fixed.subList(0, count)))
+              .value(scope, columns, 0),
+          function + fixed + terms);
+    }
   }
 
   @Test

@@ -195,14 +195,22 @@ public final class Planner {
   }
 
   /**
-   * A filter that can run does. A scan that joins nothing bound waits while anything else can run.
+   * A filter that can run does, the strictest first. A scan that joins nothing bound waits while
+   * anything else can run.
    */
   private static List<Option> sensible(Partial plan, List<Option> legal) {
     List<Option> anchored = new ArrayList<>(legal.size());
+    Option eager = null;
+    double least = Double.POSITIVE_INFINITY;
     for (Option option : legal) {
       Item item = plan.block().items().get(option.position);
-      if (item.isEager()) {
-        return List.of(option);
+      double kept =
+          item.operation() instanceof Operation.Test(var condition)
+              ? Cardinalities.selectivity(condition)
+              : 1;
+      if (item.isEager() && kept < least) {
+        eager = option;
+        least = kept;
       }
       boolean scans =
           item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _)
@@ -211,6 +219,6 @@ public final class Planner {
         anchored.add(option);
       }
     }
-    return anchored.isEmpty() ? legal : anchored;
+    return eager != null ? List.of(eager) : anchored.isEmpty() ? legal : anchored;
   }
 }
