@@ -15,8 +15,15 @@ final class MatchOperator implements Operator {
   private final List<Operand> operands;
   private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
   private final boolean repeatsVariable;
+  private final boolean byObject;
 
-  MatchOperator(Plan.Match plan) {
+  /**
+   * Prepares a pattern.
+   *
+   * @param byObject whether every object will be read, which is faster in the dictionary's order
+   */
+  MatchOperator(Plan.Match plan, boolean byObject) {
+    this.byObject = byObject;
     this.plan = plan;
     operands = plan.places();
     for (int place = 0; place < operands.size(); place++) {
@@ -32,6 +39,9 @@ final class MatchOperator implements Operator {
   public boolean run(Run anyRun, Batch input, Sink sink) {
     ShardRun run = (ShardRun) anyRun;
     ShardView.Cursor cursor = run.view().cursor();
+    if (byObject) {
+      cursor.preferObjectOrder();
+    }
     int[] ids = constants(run);
     boolean firstOnly = plan.firstOnly() && !repeatsVariable;
     int capacity = Math.min(run.batchRows(), Math.max(32, 2 * input.size()));

@@ -15,8 +15,8 @@ public final class Operators {
 
   public static Operator compile(Plan plan) {
     return switch (plan) {
-      case Plan.Match match -> new MatchOperator(match);
-      case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern).counting(slot);
+      case Plan.Match match -> new MatchOperator(match, false);
+      case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern, false).counting(slot);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
       case Plan.Filter(var condition) -> new FilterOperator(condition);
       case Plan.Bind(var slot, var value) -> bind(slot, value);

@@ -74,11 +74,13 @@ public abstract class ShardRun extends Run implements Terms {
 
   @Override
   protected final void willRead(Batch batch, int[] slots, int from) {
-    if (batch.size() - from >= MIN_WARMED) {
+    int to = Math.min(batch.size(), from + WARMED);
+    if (to - from >= MIN_WARMED) {
       for (int slot : slots) {
         int[] ids = batch.column(slot);
-        if (ids != null) {
-          view.warmReads(ids, from, Math.min(batch.size(), from + WARMED));
+        // Terms that lie side by side need no help.
+        if (ids != null && Math.abs(ids[to - 1] - ids[from]) > 2 * (to - from)) {
+          view.warmReads(ids, from, to);
         }
       }
     }

@@ -19,7 +19,7 @@ record Word(byte[] bytes, boolean lowered) {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * ONES;
+  private static final long HIGH_BITS = ONES << 7;
   private static final long CASE_BITS = 0x20 * ONES;
 
   /** Whether it occurs in a term's text; null where the bytes alone do not tell. */

@@ -61,7 +61,7 @@ final class WordSearch implements Formula.Condition {
     if (word != null && id != Terms.UNBOUND) {
       Slice term = row.read(id);
       found =
-          term.kind() == TermKind.STRING || term.kind() == TermKind.LANGUAGE
+          (term.kind() == TermKind.STRING || term.kind() == TermKind.LANGUAGE)
               ? word.occursIn(term)
               : null;
     }

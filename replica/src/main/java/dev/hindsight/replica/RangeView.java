@@ -55,6 +55,11 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
     private boolean lastOwned;
 
     @Override
+    public void preferObjectOrder() {
+      all.preferObjectOrder();
+    }
+
+    @Override
     public void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs) {
       all.seekTriples(subject, predicate, object, graphs);
     }

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a pattern in a segment, in index order: the graphs of a triple come together. */
 final class SegmentRows extends Layer.Rows {
+  /** Whether a pattern with neither end is read by object. */
+  boolean scansBackward;
+
   private final Segment segment;
   private Adjacency index;
   private boolean backward;
@@ -25,7 +28,7 @@ final class SegmentRows extends Layer.Rows {
 
   @Override
   boolean seek(int subject, int predicate, int object) {
-    return (subject == 0 && object != 0)
+    return (subject == 0 && (object != 0 || scansBackward))
         ? seek(true, predicate, object, 0)
         : seek(false, predicate, subject, object);
   }

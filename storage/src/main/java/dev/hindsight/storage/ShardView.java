@@ -39,6 +39,12 @@ public interface ShardView extends AutoCloseable {
   /** Reads the matches of a pattern into columns. */
   interface Cursor {
     /**
+     * Asks that scans give their objects in the dictionary's order, where that costs nothing. Call
+     * it before any seek.
+     */
+    void preferObjectOrder();
+
+    /**
      * Starts on the distinct triples that match in any of some graphs.
      *
      * @param graphs null for every graph

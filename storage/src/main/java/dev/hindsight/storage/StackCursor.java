@@ -32,6 +32,7 @@ final class StackCursor implements ShardView.Cursor {
   private boolean started;
   private boolean copying;
   private boolean distinct;
+  private boolean byObject;
   private int @Nullable [] graphs;
   private int wantedSubject;
   private int wantedPredicate;
@@ -50,6 +51,11 @@ final class StackCursor implements ShardView.Cursor {
     this.stack = stack;
     cursors = new Layer.Rows[2 * stack.layers.length];
     active = new int[stack.layers.length];
+  }
+
+  @Override
+  public void preferObjectOrder() {
+    byObject = true;
   }
 
   @Override
@@ -104,6 +110,9 @@ final class StackCursor implements ShardView.Cursor {
     if (rows == null) {
       rows = stack.layers[level].rows();
       cursors[index] = rows;
+      if (rows instanceof SegmentRows sorted) {
+        sorted.scansBackward = byObject;
+      }
     }
     return rows;
   }

@@ -70,6 +70,9 @@ class ModelTest {
           Math.max(oldest, history.lastKey() + 1 - random.nextInt(step % 2 == 0 ? 2 : 15));
       try (ShardView view = store.view(version)) {
         ShardView.Cursor cursor = view.cursor();
+        if (step % 3 == 0) {
+          cursor.preferObjectOrder();
+        }
         for (int form = 0; form < 8; form++) {
           check(view, cursor, form, history.floorEntry(version).getValue());
         }
