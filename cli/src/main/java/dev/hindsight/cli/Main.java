@@ -16,6 +16,7 @@ import dev.hindsight.cli.client.StoresCommand;
 import dev.hindsight.cli.client.TokenCommand;
 import dev.hindsight.cli.client.UpdateCommand;
 import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.node.HeapTarget;
 import dev.hindsight.cli.node.NodeCommand;
 import dev.hindsight.faults.FaultsCommand;
 import java.time.Duration;
@@ -33,6 +34,9 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     versionProvider = Main.Version.class)
 public final class Main {
+  /** What a driver starts with, so that it leaves the memory to the cluster beside it. */
+  private static final long DRIVER_HEAP_BYTES = 3L << 30;
+
   private static final int USAGE_STATUS = 2;
 
   private Main() {}
@@ -46,6 +50,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && List.of("bench", "faults").contains(arguments[0])) {
+      HeapTarget.follow(DRIVER_HEAP_BYTES);
+    }
     System.exit(run(arguments));
   }
 

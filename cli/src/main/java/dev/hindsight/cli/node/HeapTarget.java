@@ -10,23 +10,29 @@ import javax.management.NotificationEmitter;
  * Keeps ZGC's soft heap limit above what is live. Once a large query holds more than the limit, the
  * collector would otherwise run without a pause, and take the cores from every other query.
  */
-final class HeapTarget {
+public final class HeapTarget {
   private static final String OPTION = "SoftMaxHeapSize";
 
   private HeapTarget() {}
 
   /** Follows the heap from now on. It does nothing under another collector. */
   static void follow() {
+    follow(Long.MAX_VALUE);
+  }
+
+  /** The same, but from a limit of at most so many bytes. Left alone, ZGC fills its whole heap. */
+  public static void follow(long startBytes) {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("ZGC Old Generation")) {
-        follow(pool);
+        follow(pool, startBytes);
       }
     }
   }
 
-  private static void follow(MemoryPoolMXBean old) {
+  private static void follow(MemoryPoolMXBean old, long startBytes) {
     var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    long least = Long.parseLong(options.getVMOption(OPTION).getValue());
+    long least = Math.min(startBytes, Long.parseLong(options.getVMOption(OPTION).getValue()));
+    options.setVMOption(OPTION, Long.toString(least));
     long most = Math.max(least, Runtime.getRuntime().maxMemory() / 4 * 3);
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector.getName().endsWith("Cycles")
