@@ -30,7 +30,7 @@ parallel operator. The stand-in's 5.4 patterns take 7.8 requests in 3.1 rounds.
 page from one store is checked against the stores before it, which namespaces mostly rule out
 without a message. A test streams 50,000 overlapping rows within 1 MiB.
 
-Joins always run from the gateway. Passing partial results from store to store was not built.
+Joins always run from the gateway. [Round trips](round-trips.md) has the other designs.
 
 ## Where the time went
 
@@ -68,8 +68,3 @@ copies are cold when the first dies; one request in 64 goes round all of them to
   says it is getting ready is now waited for.
 - A long answer that reached a later shard after five minutes found its cursor expired. Waiting
   cursors are now kept alive.
-
-## What is left
-
-A fresh cluster is slow for its first half minute, while 72 JVMs compile. In a warm gateway, system
-calls are about 30% of the time, and parsing the 3% of one-off queries 7%.

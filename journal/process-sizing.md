@@ -62,3 +62,29 @@ Each replica compiles the same code for itself. At 1,000 queries a second, their
 For the demo on two cores, turning the optimizing compiler off looked like the cure for its slow first seconds. It was
 not: latency at 100 queries a second stayed above a second for 15 s against 20 s, and was ten times worse afterwards,
 though the machine was also busier in that run. The demo's rate follows the cores instead.
+
+## Less inlining
+
+Two thirds of a gateway's CPU in its first minute was the compiler. Five gateways of one cluster, one loop each, got
+different options and 600 queries a second each from one driver, so that the machine's drift hit all alike. CPU seconds
+over 210 s, from the start of each process:
+
+| | In all | Its loop | Settled, µs a query |
+|---|---|---|---|
+| ZGC | 136 | 84.2 | 700 |
+| ZGC, with limits on inlining and no unrolling | 116 | 84.3 | 710 |
+| Generational Shenandoah | 153 | 85.6 | 710 |
+| Serial, 64 MiB young, pauses of 3 to 30 ms | 120 | 75.6 | 630 |
+
+With the limits, a gateway was within a tenth of its settled cost after 80 s instead of 120, and lost nothing by then. In a
+second such run a replica compiled for 8 s instead of 13, and its loop was 6% slower. They are kept for every role: there are
+72 replicas, and the copies that take over after a failure are the cold ones.
+
+- Limits half as wide saved little more compiling, and cost 5% in gateways and 14% in replicas.
+- Forbidding the compiler's bets on branches, to spare it recompiling, saved nothing and cost 5%.
+- A 4 MiB young generation, meant to stay in the processor's cache, did nothing for replicas.
+- I blamed ZGC's extra tenth on its heap getting no huge pages here. Shenandoah gets them and costs the same, so it is the
+  barriers. G1 and Parallel are 8 and 11% cheaper, with pauses of 8 to 45 ms, which a p99 of 40 ms cannot afford.
+
+The profile also had 3% of a warm gateway in one method of Jena's tokenizer. It is longer than the 8,000 bytes of bytecode
+that the JVM will compile by default, so it had always been interpreted.

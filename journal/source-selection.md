@@ -36,7 +36,7 @@ second, however hot it was. With two cells and the earlier counting, and an entr
 forward on each hit, a hot entry almost never dies by collision.
 
 Anything that the footprint cannot express drops all entries: a bulk load, a cleared graph, or a
-summary that widens. Caching fragments as well as results was not built.
+summary that widens. Caching fragments as well [gained nothing](round-trips.md#keeping-replicas-replies-in-the-gateway-lost).
 
 ## What is left
 

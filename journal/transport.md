@@ -14,7 +14,7 @@ buffer for each connection, which is written once at the end of the loop's turn.
 for each loop.
 
 The alternative, one connection for each pair of processes, would give fuller packets but costs two
-hand-overs between threads for a call. It was not built.
+hand-overs between threads for a call. It was [built later, and lost](round-trips.md).
 
 ## TCP against Unix sockets
 
