@@ -74,7 +74,7 @@ public final class Surge {
     }
   }
 
-  /** The peak is the best so far, since a server speeds up for minutes. Returns a share of it. */
+  /** The peak is the best of any run, since a server speeds up for minutes. Returns a share of it. */
   private Load findPeak(Load probe) {
     peak = Math.max(peak, targets.keep(driver.run(probe, progress)).throughput());
     targets.note("peak: %,.0f queries/s from %d clients".formatted(peak, probe.clients()));
@@ -101,6 +101,7 @@ public final class Surge {
         served >= LEAST_SERVED * peak && failed == 0,
         "%s: %,.0f queries/s served, %.0f%% of the peak, in %.0f ms on average; %,d failed"
             .formatted(name, served, 100 * served / peak, queries.meanMillis(), failed));
+    peak = Math.max(peak, served);
     Tally refusals =
         new Tally().add(calm.totals.get(Tallies.REFUSALS)).add(surged.totals.get(Tallies.REFUSALS));
     targets.judge(
