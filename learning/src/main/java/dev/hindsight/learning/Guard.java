@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Guard {
   private static final int MAX_RUNNING = 16;
   private static final int URGENT_PER_TRIAL = 4;
-  private static final long URGENT_NANOS = 3_000_000_000L;
+  private static final long URGENT_NANOS = 8_000_000_000L;
   private static final int MAX_WAITING = 16_384;
 
   private final Peers peers;
@@ -98,7 +98,7 @@ final class Guard {
     while (running < Math.min(MAX_RUNNING, 1 + urgent / URGENT_PER_TRIAL)) {
       Cell next =
           waiting.stream()
-              .filter(cell -> !cell.study.onTrial)
+              .filter(cell -> !cell.study.onTrial && !cell.study.lease.isPostponed(now))
               .min(Comparator.comparingLong(cell -> cell.study.lease.nanosToLapse(now)))
               .orElse(null);
       if (next == null) {
@@ -259,6 +259,7 @@ final class Guard {
     } else if (duel.verdict() == Duel.Verdict.FAILS
         && (cell.study.lease.doubt(System.nanoTime()) || !alone)) {
       doubts++;
+      waiting.add(cell); // A rare shape must not wait for its next query.
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";

@@ -10,8 +10,8 @@ import dev.hindsight.learning.history.Moments;
  * #GRACE_NANOS} from then.
  */
 final class Lease {
-  static final long TERM_NANOS = 34_000_000_000L;
-  static final long GRACE_NANOS = 6_000_000_000L;
+  static final long TERM_NANOS = 44_000_000_000L;
+  static final long GRACE_NANOS = 16_000_000_000L;
 
   private static final long EARLIEST_RENEWAL_NANOS = 14_000_000_000L;
   private static final long RENEWAL_WINDOW_NANOS = 14_000_000_000L;
@@ -71,7 +71,11 @@ final class Lease {
       dueNanos = nowNanos;
       nextTrialNanos = nowNanos;
     }
-    return due && nowNanos - nextTrialNanos >= 0;
+    return due && !isPostponed(nowNanos);
+  }
+
+  boolean isPostponed(long nowNanos) {
+    return due && nowNanos - nextTrialNanos < 0;
   }
 
   /** A trial decided nothing, as when a store is down. */
@@ -86,6 +90,8 @@ final class Lease {
   boolean doubt(long nowNanos) {
     boolean first = !doubted;
     doubted = true;
+    dueNanos = due ? dueNanos : nowNanos;
+    due = true;
     postpone(nowNanos);
     return first;
   }

@@ -44,6 +44,7 @@ class LeaseTest {
 
     assertTrue(lease.doubt(28 * SECOND));
 
+    assertTrue(lease.isPostponed(28 * SECOND));
     assertTrue(lease.onTraffic(30 * SECOND, 1));
     assertFalse(lease.doubt(30 * SECOND));
     assertTrue(lease.hasLapsed(Lease.TERM_NANOS));

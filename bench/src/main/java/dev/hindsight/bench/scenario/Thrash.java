@@ -9,6 +9,7 @@ import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.report.Tally.Count;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.workload.Workload;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +54,8 @@ public final class Thrash {
     }
   }
 
-  public Result run(Load load, Targets targets, Driver.Listener progress) {
+  public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
+    Counters before = Counters.read(driver);
     Map<String, List<ProcessHandle>> watched = new LinkedHashMap<>();
     watched.put(store, paused());
     watched.put(mirror, driver.processes().holding(mirror));
@@ -76,8 +78,8 @@ public final class Thrash {
                     (name, processes) -> {
                       double now =
                           processes.stream().mapToDouble(driver.processes()::cpuSeconds).sum();
-                      double before = Objects.requireNonNullElse(used.put(name, now), now);
-                      cores.computeIfAbsent(name, _ -> new double[END])[second - 1] = now - before;
+                      double last = Objects.requireNonNullElse(used.put(name, now), now);
+                      cores.computeIfAbsent(name, _ -> new double[END])[second - 1] = now - last;
                     });
                 progress.second(second, tallies);
               });
@@ -88,6 +90,11 @@ public final class Thrash {
     chart.period(SLOW_FROM, END, "ten times slower");
     judgePauses(targets.keep(report), targets);
     judgeSlowness(report, targets);
+    Counters grown = Counters.read(driver).since(before);
+    targets.note(
+        "in the whole run %,.0f plans won a trial, %,.0f were revoked and %,.0f lapsed"
+            .formatted(
+                grown.of("plans_adopted"), grown.of("leases_revoked"), grown.of("leases_lapsed")));
     return new Result(report, chart);
   }
 
@@ -121,6 +128,10 @@ public final class Thrash {
         }
       }
     }
+    long unanswered = report.during(Tallies.QUERIES, calmEnd, END).unanswered();
+    targets.judge(
+        unanswered == 0,
+        "%,d queries were unanswered from the first pause on".formatted(unanswered));
     int settled =
         Result.settling(report, Tallies.QUERIES, pausesEnd, SLOW_FROM, 1, Result::isQuick);
     targets.judge(
