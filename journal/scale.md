@@ -62,3 +62,53 @@ answered normally, but it also had that store in four shards, and no test forces
 - Several runs were lost because a driver needs up to a minute to prepare at 300 million edges, and stops if it misses `--start-at`. That left
   the 48 machines with one driver of three, so their true peak is not known.
 - At 5,000 queries a second, some seconds had a p99 of 200 to 700 ms with no fault. The cause was not found.
+
+## Where the packets go
+
+**Problem.** On the real machines the tunnel and the kernel took over half of each core, so packets seemed to be the cost to cut.
+
+No machines could be had for this part, so it was counted on one: 20 processes over loopback with TLS (3 gateways, 3 members, a relay, a planner,
+12 replicas), 3 million edges, 750 queries a second, writes at 5%. Counts are the sockets' own, both ways, over 10 s. The processes ran at idle
+priority on a full machine, and that bunches messages too: **the two rows with no gap differ by 7%, and their latencies mean little.** There is no 3 ms round trip
+here either. A query made 6.6 requests to replicas, in 3.2 rounds.
+
+| Layout | Least gap between flushes | Clients | Gateways to replicas | To the relay | Relay to members | Among members | Replicas to members | All | p50, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 cells | none | 3.5 | 9.4 | 1.5 | 3.0 | 0.8 | 0.4 | 18.8 | 12 |
+| 3 cells | none, again | 3.7 | 8.6 | 1.3 | 2.5 | 0.8 | 0.4 | 17.6 | 22 |
+| 3 cells | 1 ms | 3.5 | 8.5 | 1.3 | 2.5 | 0.8 | 0.4 | 17.2 | 17 |
+| 3 cells | 2 ms | 3.7 | 7.3 | 0.9 | 1.7 | 0.7 | 0.4 | 15.0 | 28 |
+| 3 cells, no writes | none | 3.5 | 7.3 | 1.0 | 2.0 | 0.1 | 0.2 | 14.1 | 29 |
+| Spread | none | 3.6 | | | | | | 20.2 | 16 |
+| Spread | none, again | 3.4 | | | | | | 20.7 | 7 |
+| Spread | 1 ms | 3.4 | | | | | | 19.6 | 13 |
+| Spread | 2 ms | 3.7 | | | | | | 17.3 | 25 |
+
+Spread over so few nodes, shards also sit on gateways, members and the relay, so the kinds cannot be told apart by socket. Bare acknowledgements
+are about 1.3 of the clients' packets, and 0.7 of the replicas'. Statistics and the guard take 0.05.
+
+**Held flushes lost** (5da0d02). We expected them to halve the packets. A gateway at 250 queries a second has only a few in flight, so there is
+little to share: 1 ms saved 4 to 5%, and 2 ms saved 15 to 18%. Each of a query's ten or so hops can wait out the gap, against a budget of 40 ms that the real machines already used up.
+
+**Cells** put all the data on a few nodes, so that the requests of one round share packets. With four replica nodes a gateway, they saved about a tenth against a spread
+layout that already had four shards a node. With a node for each copy nothing is shared, which by arithmetic is 13.2 packets for the 6.6 requests; in cells it was 7.3.
+Rounds set the floor, at 6.4. The price is that each write goes to every cell: at 16 cells we estimate 2.4 packets a query, and each cell must load and merge all
+the data. So they are an option, not the default. Putting the busiest stores on every gateway was dropped on the same arithmetic: 140 copies would cost 10 packets a query in writes.
+
+## Commit records through relays
+
+**Problem.** The leader's machine was 84% busy at 490 writes a second, and the goal needs 3,000. Each gateway sends so few that every record travels alone.
+
+`LedgerLoad` with 112 clients, 7 relays, 3,000 commits and 2,000 snapshots a second, 15 s after 30 s, at idle priority, one run each:
+
+| Records go | Packets a second at the busiest member's port | Members' cores | Relays' cores | Commit p50, ms |
+|---|---|---|---|---|
+| Straight to the leader | 8,691 | 1.12 | 0.59 | 8.4 |
+| Through relays, every 8 ms | 5,777 | 0.95 | 0.83 | 12.7 |
+
+The other members had 2,200 to 4,000, for reads and Raft. The second way stays, because relays can be added and leaders cannot. The first is still what a cluster without relays does.
+
+## Rebalancing from history
+
+The statistics log keeps a shape's work and the set of stores that it has ever asked, which cannot say which shard is busy. `rebalance --history`
+therefore uses the replicas' own counts of runs since they started.
