@@ -84,7 +84,7 @@ second such run a replica compiled for 8 s instead of 13, and its loop was 6% sl
 - Forbidding the compiler's bets on branches, to spare it recompiling, saved nothing and cost 5%.
 - A 4 MiB young generation, meant to stay in the processor's cache, did nothing for replicas.
 - I blamed ZGC's extra tenth on its heap getting no huge pages here. Shenandoah gets them and costs the same, so it is the
-  barriers. G1 and Parallel are 8 and 11% cheaper, with pauses of 8 to 45 ms, which a p99 of 40 ms cannot afford.
+  barriers. G1 and Parallel are 8 and 11% cheaper, with pauses of 5 to 45 ms, which a p99 of 40 ms cannot afford.
 
 The profile also had 3% of a warm gateway in one method of Jena's tokenizer. It is longer than the 8,000 bytes of bytecode
 that the JVM will compile by default, so it had always been interpreted.

@@ -37,8 +37,7 @@ the same. Before building it I measured its upper bound, by not waiting for the 
 | Closed loop, queries/s | 7,081 | 7,197 |
 
 The real thing would get less than those 0.4 ms, route each first hop twice, and waste requests whenever a shard has just
-been written. Before rounds had their own loop it would have looked three times as good. It may still pay where a round
-trip takes milliseconds.
+been written. It may still pay where a round trip takes milliseconds.
 
 ## One connection to each replica for all loops: lost
 
@@ -73,7 +72,7 @@ Replicas would need the catalog, the key filters and connections to each other.
 
 With one shard in a store it changes nothing. With four, at 3 million edges, a query sends 26.1 requests under the baseline
 and 17.6 with key filters, against 8.1 and 6.5 with one. Key filters on objects already stop most requests to shards that lack
-an object. What remains is mostly a list of keys that really do lie in every shard, and a second placement would spread
+an object. What remains is probably lists of keys that really do lie in every shard, and a second placement would spread
 those just as widely, for twice the data and twice the writes. The practical rule is to use as few shards as fit the machines.
 
 ## What else did not show
