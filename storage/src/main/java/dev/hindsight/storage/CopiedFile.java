@@ -14,33 +14,51 @@ import org.jspecify.annotations.Nullable;
 
 /** A private copy of a whole file, which later damage to the file cannot reach. */
 record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implements SegmentBytes {
-  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  /** Says whether so many more bytes may be copied. */
+  interface Room {
+    boolean has(long bytes) throws IOException;
+  }
 
   /**
-   * Copies so many bytes, which have been reserved, of a file that was found to have this checksum.
+   * Copies a file that was found to have this checksum, or gives null if room runs out. That is
+   * asked again and again, since other processes may be taking the same room.
+   *
+   * @param reserved the bytes of the budget that it takes over
    */
   @SuppressWarnings("MustBeClosedChecker") // Closing the copy closes its arena.
-  static CopiedFile read(Path path, FileChannel channel, int checksum, long bytes)
-      throws IOException {
+  static @Nullable CopiedFile read(
+      Path path, FileChannel channel, int checksum, long reserved, Room room) throws IOException {
+    long bytes = channel.size() - StoredFile.FOOTER_BYTES;
+    if (!room.has(bytes)) {
+      return null;
+    }
     Arena arena = Arena.ofShared();
     CopiedFile copy =
-        new CopiedFile(NativeMemory.allocate(bytes, arena), arena, new AtomicLong(bytes));
+        new CopiedFile(NativeMemory.allocate(bytes, arena), arena, new AtomicLong(reserved));
+    boolean filled = false;
     try {
-      copy.fill(path, channel, checksum);
-      return copy;
-    } catch (IOException | RuntimeException failure) {
-      copy.close();
-      throw failure;
+      filled = copy.fill(path, channel, checksum, room);
+      return filled ? copy : null;
+    } finally {
+      if (!filled) {
+        copy.close();
+      }
     }
   }
 
-  private void fill(Path path, FileChannel channel, int checksum) throws IOException {
+  private boolean fill(Path path, FileChannel channel, int checksum, Room room) throws IOException {
     CRC32C actual = new CRC32C();
     for (long at = 0; at < size(); at += CHUNK_BYTES) {
+      if (!room.has(size() - at)) {
+        return false;
+      }
       ByteBuffer chunk = memory.asSlice(at, Math.min(CHUNK_BYTES, size() - at)).asByteBuffer();
       actual.update(StoredFile.read(path, channel, at, chunk));
     }
     StoredFile.requireChecksum(path, actual, checksum);
+    return true;
   }
 
   @Override
@@ -65,7 +83,7 @@ record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implemen
 
   @Override
   public void retire() {
-    SegmentMemory.COPIED_BYTES.addAndGet(-charge.getAndSet(0));
+    SegmentMemory.unreserve(charge.getAndSet(0));
   }
 
   @Override

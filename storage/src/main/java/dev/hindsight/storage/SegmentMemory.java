@@ -7,20 +7,27 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Shares out a process's memory for segments, which is as much again as its heap limit. A segment
- * is copied whole while the copies fit in three quarters of that. The others share a cache of pages
- * in the rest. Nothing is mapped, because a mapping shows whatever happens to its file.
+ * Shares out a process's memory for segments. Its budget is as much again as the heap limit. A
+ * segment is copied whole while the copies fit in three quarters of that, or while the machine has
+ * memory to spare. The others share a cache of pages in the rest of the budget. Nothing is mapped,
+ * because a mapping shows whatever happens to its file.
  */
 final class SegmentMemory {
-  static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory();
-  static final AtomicLong COPIED_BYTES = new AtomicLong();
+  /** A system property that sets the budget, which is then never exceeded for spare memory. */
+  static final String BUDGET_MIB = "hindsight.segmentMemoryMib";
 
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final AtomicLong COPIED_BYTES = new AtomicLong();
   private static final PageCache PAGES =
       new PageCache(
-          NativeMemory.allocate(BUDGET_BYTES, Arena.global()),
-          bytes -> bytes + COPIED_BYTES.get() <= BUDGET_BYTES);
+          NativeMemory.allocate(Math.max(HEAP_BYTES, budget()), Arena.global()),
+          bytes -> bytes + COPIED_BYTES.get() <= budget());
 
   private SegmentMemory() {}
+
+  private static long budget() {
+    return Long.getLong(BUDGET_MIB, HEAP_BYTES >> 20) << 20;
+  }
 
   /** Makes durable, and opens, a file that was found to have this checksum. */
   static SegmentBytes open(Path path, int checksum) throws IOException {
@@ -29,10 +36,12 @@ final class SegmentMemory {
     try {
       channel.force(true);
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
-      opened =
-          reserve(bytes)
-              ? CopiedFile.read(path, channel, checksum, bytes)
-              : new PagedFile(path, channel, checksum, PAGES);
+      if (reserve(bytes)) {
+        opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
+      } else if (Long.getLong(BUDGET_MIB) == null) {
+        opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);
+      }
+      opened = opened != null ? opened : new PagedFile(path, channel, checksum, PAGES);
       return opened;
     } finally {
       if (!(opened instanceof PagedFile)) {
@@ -42,10 +51,14 @@ final class SegmentMemory {
   }
 
   private static synchronized boolean reserve(long bytes) {
-    if (COPIED_BYTES.get() + bytes > BUDGET_BYTES / 4 * 3) {
+    if (COPIED_BYTES.get() + bytes > budget() / 4 * 3) {
       return false;
     }
-    PAGES.shrinkTo(BUDGET_BYTES - COPIED_BYTES.addAndGet(bytes));
+    PAGES.shrinkTo(budget() - COPIED_BYTES.addAndGet(bytes));
     return true;
+  }
+
+  static void unreserve(long bytes) {
+    COPIED_BYTES.addAndGet(-bytes);
   }
 }

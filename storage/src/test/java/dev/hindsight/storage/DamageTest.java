@@ -127,11 +127,11 @@ class DamageTest {
 
   /** Opens a shard as if there were no memory left for copies. */
   private static ShardStore openPaged(Path folder) {
-    SegmentMemory.COPIED_BYTES.addAndGet(SegmentMemory.BUDGET_BYTES);
+    System.setProperty(SegmentMemory.BUDGET_MIB, "0");
     try {
       return ShardStore.open(folder);
     } finally {
-      SegmentMemory.COPIED_BYTES.addAndGet(-SegmentMemory.BUDGET_BYTES);
+      System.clearProperty(SegmentMemory.BUDGET_MIB);
     }
   }
 

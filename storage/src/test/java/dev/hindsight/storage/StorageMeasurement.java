@@ -23,8 +23,7 @@ import java.util.zip.GZIPInputStream;
 /**
  * Prints the figures of docs/storage-format.md. The arguments are an empty scratch folder, and
  * either a number of edges to generate or files of simple gzipped N-Triples, which all go into one
- * shard. With {@code -Dcache=MEGABYTES}, below a quarter of the heap, it is read through a page
- * cache.
+ * shard.
  */
 final class StorageMeasurement {
   private static final int PROBES = 1 << 18;
@@ -128,10 +127,6 @@ final class StorageMeasurement {
         "%d edges in %d segments: %.2f million edges/s%n",
         edges, files.size(), 1e3 * edges / buildNanos);
     Collections.shuffle(sample, random);
-    Long cacheMegabytes = Long.getLong("cache");
-    if (cacheMegabytes != null) {
-      SegmentMemory.COPIED_BYTES.set(SegmentMemory.BUDGET_BYTES - (cacheMegabytes << 20));
-    }
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
       start = System.nanoTime();
       store.apply(1, Change.NONE.withSegments(List.of(), files));

@@ -36,7 +36,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     return config.settings().loops().getOrDefault(role, suited);
   }
 
-  /** A ceiling, not a reservation. Segments are mapped, so what is not heap caches the data. */
+  /** A ceiling, not a reservation. A replica may take as much again, outside it, for its data. */
   long heapMib(NodeConfig node) {
     long largest = node.roles().stream().mapToLong(this::heapMib).max().orElseThrow();
     return largest + SMALLEST_HEAP_MIB * (node.roles().size() - 1);
