@@ -74,7 +74,9 @@ public final class Surge {
     }
   }
 
-  /** The peak is the best of any run, since a server speeds up for minutes. Returns a share of it. */
+  /**
+   * The peak is the best of any run, since a server speeds up for minutes. Returns a share of it.
+   */
   private Load findPeak(Load probe) {
     peak = Math.max(peak, targets.keep(driver.run(probe, progress)).throughput());
     targets.note("peak: %,.0f queries/s from %d clients".formatted(peak, probe.clients()));

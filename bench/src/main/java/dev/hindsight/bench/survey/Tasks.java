@@ -136,13 +136,13 @@ final class Tasks {
   }
 
   private void update(String name, String chosen, long count) {
-    String text =
-        "DELETE { GRAPH ?g { ?s :state ?old } } INSERT { GRAPH ?g { ?s :state %d } } WHERE { %s GRAPH ?g { ?s :state ?old } }";
+
     add(
         name,
         run ->
             new Request.Update(
-                text.formatted(run, chosen),
+                "DELETE { GRAPH ?g { ?s :state ?old } } INSERT { GRAPH ?g { ?s :state %d } } WHERE { %s GRAPH ?g { ?s :state ?old } }"
+                    .formatted(run, chosen),
                 number("SELECT (SUM(?new) AS ?c) { " + chosen + "; :state ?new }", run * count)));
   }
 
