@@ -84,6 +84,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--nodes", description = "Processes; 0 gives each role its own.")
   private int nodes = 6;
 
+  @Option(names = "--java-options", paramLabel = "ROLE=OPTIONS", description = "As for cluster up.")
+  private @Nullable List<String> javaOptions;
+
   @Option(names = "--port", description = "Gateways listen from here up, nodes from 10 higher.")
   private int port = 7270;
 
@@ -177,6 +180,9 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--loops=gateway=2",
                 "--loops=replica=1"));
 
+    if (javaOptions != null) {
+      javaOptions.forEach(option -> options.add("--java-options=" + option));
+    }
     if (nodes != 0) {
       options.add("--nodes=" + nodes);
     }
