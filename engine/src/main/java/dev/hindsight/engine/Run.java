@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one execution of a plan: its terms, parameters, counters and limits. */
 public abstract class Run implements Scope {
   /** Rows or index entries between looks at the clock. */
-  private static final int EFFORT_BETWEEN_CHECKS = 4096;
+  private static final int EFFORT_BETWEEN_CHECKS = 1024;
 
   private static final int CHECKPOINT_EFFORT = 256;
 
@@ -40,7 +40,7 @@ public abstract class Run implements Scope {
     rowsOut = new long[items];
   }
 
-  /** Called every few thousand rows: the time to stop, or to let other work run. */
+  /** Called every thousand rows or so: the time to stop, or to let other work run. */
   protected abstract void breathe();
 
   /**

@@ -49,7 +49,7 @@ final class LongAnswer {
   /** Joins the rows to a batch whose keys are numbered, and says whether more are wanted. */
   boolean join(Batch keyed, Sink sink) {
     boolean wanted = true;
-    int maxRows = run.federation().limits().pageRows();
+
     long remindedNanos = System.nanoTime();
     for (int i = 0; wanted && i < firstPages.size(); i++) {
       Sent sent = calls.get(i);
@@ -58,6 +58,7 @@ final class LongAnswer {
       for (int rows = remote.firstPageRows(run); wanted && !pages.isEmpty(); ) {
         Page page = pages.removeFirst();
         boolean more = pages.isEmpty() && !page.isLast();
+        int maxRows = run.pageRows();
         rows = (int) Math.min(maxRows, 8L * rows);
         if (more && rows == maxRows) {
           sent.call().readAhead(rows);

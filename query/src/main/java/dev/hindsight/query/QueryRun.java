@@ -25,6 +25,8 @@ final class QueryRun extends Run implements AutoCloseable {
   /** A result that streams forgets its terms each time that they take this much. */
   private static final long FORGET_BYTES = 8 << 20;
 
+  private static final int CROWDED_PAGE_ROWS = 2048;
+
   record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
 
   private static final class GaveUp extends RuntimeException {
@@ -92,6 +94,12 @@ final class QueryRun extends Run implements AutoCloseable {
     } catch (GaveUp _) {
       return stats(false);
     }
+  }
+
+  /** The most rows to ask for at a time. Some of the work on a page holds the loop throughout. */
+  int pageRows() {
+    return Math.min(
+        federation.limits().pageRows(), Fiber.isCrowded() ? CROWDED_PAGE_ROWS : Integer.MAX_VALUE);
   }
 
   Federation federation() {

@@ -81,6 +81,15 @@ public final class Fiber extends Continuation {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isLong;
   }
 
+  /**
+   * Whether the caller is a long fiber among short ones, and should take its work in small bites.
+   */
+  public static boolean isCrowded() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        && fiber.isLong
+        && Turns.of(fiber.loop).hasShortWork(System.nanoTime());
+  }
+
   /** The event loop that the caller is on, if any. */
   public static @Nullable EventExecutor currentLoop() {
     return ThreadExecutorMap.currentExecutor();

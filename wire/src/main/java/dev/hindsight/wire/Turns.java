@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Shares one loop between its long fibers and everything else. The long fibers get one slice in
  * each turn of the loop, however many they are. While the loop has short fibers too, the long ones
- * get a fifth of its time and rest for the remainder, which leaves the core to others. Fibers that
+ * get a tenth of its time and rest for the remainder, which leaves the core to others. Fibers that
  * have used up a slice but are not yet long go one at a time too, the youngest first, and never
  * rest.
  *
@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class Turns {
   private static final long LEAST_SLICE_NANOS = 100_000;
   private static final long MOST_SLICE_NANOS = 2_000_000;
-  private static final int REST_PER_WORK = 4;
+  private static final int REST_PER_WORK = 9;
   private static final long TURN_NANOS = 4_000_000;
 
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
@@ -30,7 +30,7 @@ final class Turns {
   /** Long fibers do not rest once no short one has run for this long. */
   private static final long STILL_NANOS = 20_000_000;
 
-  private static final long MOST_REST_NANOS = 20_000_000;
+  private static final long MOST_REST_NANOS = 50_000_000;
   private static final FastThreadLocal<Turns> OWN = new FastThreadLocal<>();
 
   private record Young(long usedNanos, Runnable slice) {}
@@ -68,6 +68,10 @@ final class Turns {
     shortRanNanos = isLong ? shortRanNanos : untilNanos;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + untilNanos - fromNanos;
     ranUntilNanos = untilNanos;
+  }
+
+  boolean hasShortWork(long now) {
+    return now - shortRanNanos < STILL_NANOS;
   }
 
   boolean isSpent() {
@@ -144,7 +148,7 @@ final class Turns {
   private void look() {
     long now = System.nanoTime();
     long restedNanos = now - sliceEndNanos;
-    if (now - shortRanNanos < STILL_NANOS && restedNanos < restNanos) {
+    if (hasShortWork(now) && restedNanos < restNanos) {
       lookAfter(restNanos - restedNanos);
       return;
     }

@@ -41,8 +41,8 @@ public final class Lane {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int LEAST_ROOM = 8;
-  private static final int REFUSALS_PER_SERVED = 8;
-  private static final double LEAST_REFUSALS_PER_NANO = 5000 / 1e9;
+  private static final int REFUSALS_PER_SERVED = 10;
+  private static final double LEAST_REFUSALS_PER_NANO = 10_000 / 1e9;
   static final int LEAST_WIDTH = 24;
 
   /** Until it has finished so many, a loop is slow only because its code is not yet compiled. */
