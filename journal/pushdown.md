@@ -46,8 +46,8 @@ The learner had preferred the first scan because a filter cost nothing in its ac
 
 ## The other heavy shapes
 
-Mean CPU over the 30 shapes fell from 3.5 to 1.5 ms in four processes; a third of it is still the name search. With a
-process for each store, every shape's median is below Virtuoso's, by a factor of 1.4 to 17.
+Mean CPU over the 30 shapes fell from 3.5 to 1.6 ms in four processes, before the last step above; two fifths of that
+was the name search. With that step and a process for each store, every shape's median is below Virtuoso's, by a factor of 1.4 to 17.
 
 | Shape | CPU before and after, ms | Where its rows go |
 |---|---|---|
@@ -57,7 +57,7 @@ process for each store, every shape's median is below Virtuoso's, by a factor of
 | ATC class severity | 3.8, 2.7 | 14,343 rows come back for `COUNT(DISTINCT)`, after a join across stores. |
 | Repurpose by neighbour | 3.2, 1.2 | 22,552 rows from three overlapping stores are grouped at the gateway. |
 
-Only the first of these has a change of its own. The rest moved with the host and with other work on the engine.
+Only the first of these was worked on. The rest may have moved as much with the host as with the code.
 
 A `LIMIT` with no order is pushed down as the size of the first page, and the cursor is then closed.
 
