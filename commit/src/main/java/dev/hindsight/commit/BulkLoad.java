@@ -11,7 +11,6 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.LoadStatistics;
-import dev.hindsight.storage.LongWork;
 import dev.hindsight.storage.SegmentBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -243,12 +242,8 @@ public final class BulkLoad {
     check();
     try {
       SegmentBuilder builder = new SegmentBuilder(folder, workshop.builderBytes());
-      return LongWork.run(
-          run.quads(),
-          () -> {
-            run.drainTo(builder);
-            return builder.finish();
-          });
+      run.drainTo(builder);
+      return builder.finish();
     } catch (IOException cause) {
       throw new UncheckedIOException(cause);
     }

@@ -58,7 +58,7 @@ final class DurableState {
             segment.retain();
             written.add(segment);
           } else {
-            open(write(new SortedQuads(survivors(stack, level))), written);
+            written.addAll(write(new SortedQuads(survivors(stack, level)), List.of()));
           }
         }
         long reached = Math.max(sealedAt, generation.sealedVersion);
@@ -114,24 +114,18 @@ final class DurableState {
       for (Segment input : inputs) {
         input.verify();
       }
-      long rows = inputs.stream().mapToLong(input -> input.rowCount).sum();
-      List<Path> files =
-          LongWork.run(
-              rows,
-              () -> {
-                try (Tables tables = new Tables()) {
-                  return write(
-                      new Merge(
-                          generation.sealed,
-                          from,
-                          from + inputs.size(),
-                          subjects,
-                          tables,
-                          checkCancelled));
-                }
-              });
-      inputs.forEach(Segment::retire);
-      open(files, written);
+      try (Tables tables = new Tables()) {
+        written.addAll(
+            write(
+                new Merge(
+                    generation.sealed,
+                    from,
+                    from + inputs.size(),
+                    subjects,
+                    tables,
+                    checkCancelled),
+                inputs));
+      }
       replace(inputs, written);
     } catch (NotWritten failure) {
       deleteUnused(written, generation);
@@ -151,17 +145,15 @@ final class DurableState {
     }
   }
 
-  /** One file, or none for no content. */
-  private List<Path> write(SegmentWriter.Content content) throws IOException {
-    return content.outline().termCount() == 0
-        ? List.of()
-        : List.of(SegmentWriter.write(directory, content));
-  }
-
-  private static void open(List<Path> files, List<Segment> into) throws IOException {
-    for (Path file : files) {
-      into.add(Segment.open(file, false));
+  /** One open segment, or none for no content. */
+  private List<Segment> write(SegmentWriter.Content content, List<Segment> replaced)
+      throws IOException {
+    if (content.outline().termCount() == 0) {
+      return List.of();
     }
+    Path file = SegmentWriter.write(directory, content);
+    replaced.forEach(Segment::retire);
+    return List.of(Segment.open(file, false));
   }
 
   private synchronized void append(long reached, List<Layer> pending, List<Segment> written)

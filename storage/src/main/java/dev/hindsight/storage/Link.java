@@ -2,8 +2,6 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.Tables.Ints;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,15 +73,9 @@ final class Link {
         links.add(new Link(base, segment.termCount()));
         base = Math.addExact(base, segment.termCount());
       }
-      return LongWork.run(
-          base - below.idCount(),
-          () -> {
-            resolve(below, segments, links);
-            links.forEach(link -> link.beginIndex(link.capacity));
-            return links;
-          });
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
+      resolve(below, segments, links);
+      links.forEach(link -> link.beginIndex(link.capacity));
+      return links;
     } catch (RuntimeException | Error failure) {
       links.forEach(Link::release);
       throw failure;
@@ -132,8 +124,8 @@ final class Link {
   }
 
   void release() {
-    if (holders.decrementAndGet() == 0 && !tables.areInHeap()) {
-      Background.THREADS.execute(tables::close);
+    if (holders.decrementAndGet() == 0) {
+      tables.close();
     }
   }
 

@@ -6,7 +6,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 
 /**
  * Memory outside the heap, in huge pages, which spare random reads most TLB misses. An arena's own
@@ -16,11 +18,11 @@ final class NativeMemory {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
-  private static final Libc ALIGNED_ALLOC =
-      Libc.function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-  private static final Libc MADVISE =
-      Libc.function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-  private static final Libc FREE = Libc.function("free", FunctionDescriptor.ofVoid(ADDRESS));
+  private static final MethodHandle ALIGNED_ALLOC =
+      function("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      function("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(ADDRESS));
 
   private NativeMemory() {}
 
@@ -29,16 +31,29 @@ final class NativeMemory {
     long inHugePages = bytes - bytes % HUGE_PAGE_BYTES;
     long alignment = inHugePages > 0 ? HUGE_PAGE_BYTES : 64;
     MemorySegment start =
-        (MemorySegment) ALIGNED_ALLOC.call(alignment, Math.ceilDiv(bytes, alignment) * alignment);
+        (MemorySegment) call(ALIGNED_ALLOC, alignment, Math.ceilDiv(bytes, alignment) * alignment);
     if (start.address() == 0) {
       throw new OutOfMemoryError("no room for " + bytes + " bytes outside the heap");
     }
-    MADVISE.call(start, inHugePages, MADV_HUGEPAGE);
-    return start.reinterpret(bytes, arena, memory -> FREE.call(memory));
+    call(MADVISE, start, inHugePages, MADV_HUGEPAGE);
+    return start.reinterpret(bytes, arena, memory -> call(FREE, memory));
   }
 
   /** Frees the room that whole pages take. They can still be read, and written again. */
   static void discard(MemorySegment pages) {
-    MADVISE.call(pages, pages.byteSize() - pages.byteSize() % HUGE_PAGE_BYTES, MADV_DONTNEED);
+    call(MADVISE, pages, pages.byteSize() - pages.byteSize() % HUGE_PAGE_BYTES, MADV_DONTNEED);
+  }
+
+  private static MethodHandle function(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+
+  private static Object call(MethodHandle function, Object... arguments) {
+    try {
+      return function.invokeWithArguments(arguments);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 }

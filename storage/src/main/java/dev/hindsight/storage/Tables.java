@@ -51,15 +51,11 @@ final class Tables implements AutoCloseable {
         length, null, NativeMemory.allocate((long) Integer.BYTES * length, arena).fill((byte) 0));
   }
 
-  boolean areInHeap() {
-    return arena == null;
-  }
-
-  /** Freeing stops every thread briefly, so this is not for an event loop. */
   @Override
   public void close() {
     if (arena != null) {
-      arena.close();
+      // Freeing stops every thread briefly, and the caller may be an event loop.
+      Background.THREADS.execute(arena::close);
     }
   }
 }
