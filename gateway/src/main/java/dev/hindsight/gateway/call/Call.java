@@ -40,6 +40,9 @@ public final class Call implements AutoCloseable {
 
   private static final int LISTED_CHARACTERS = 2000;
 
+  /** An older query keeps its place, since a refusal would by now be neither quick nor cheap. */
+  private static final long OLDEST_MOVED_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
   /** A connection that ignores Retry-After is refused no more often than this. */
   private static final long BETWEEN_REFUSALS_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -156,7 +159,9 @@ public final class Call implements AutoCloseable {
   }
 
   private boolean awaitStore(String store) {
-    return light && moveTo(backend.admission().congested(store, exchange.loop()));
+    return light
+        && System.nanoTime() - exchange.arrivalNanos() < OLDEST_MOVED_NANOS
+        && moveTo(backend.admission().congested(store, exchange.loop()));
   }
 
   private Lane lane(Admission.Kind kind) {
