@@ -15,9 +15,34 @@ store may be skipped only on proof, and the proof must hold while writes land.
    insert, and inserts come many times a second. So commit records list their keys' hashes, and the
    gateway adds them before any query can see the commit. Filters have 24 bits a key, not the usual
    ten: a request carries dozens of keys, and one false positive sends it.
+   With these two, a stand-in query contacts 4.6 stores, which is the number that have matches for its patterns
+   (`bench profile` gives the same 4.6). The filters for 10 million edges take 16 MB.
+3. **Filters of pairs.** A check such as `?x :grade "A"` passes the filter of each end, since the store has the
+   subject and has the grade, and then finds nothing. With a filter of (subject, object) pairs, requests on the hostile
+   workload fell from 42 to 34 a query (the baseline sends 70). The work weights changed in the same step.
+4. **Covers**, below.
 
-With both, a stand-in query contacts 4.6 stores, which is the number that its patterns really need
-(`bench profile` gives the same 4.6). The filters for 10 million edges take 16 MB.
+## Stores that only repeat another
+
+The stand-in's learning gain was 1.00: its baseline orders are within a tenth of the best, and key filters cannot
+stop a request that does find something. Reading the shapes showed what was left. A drug's label is restated in five stores,
+so any batch of drugs goes to all five, and four of the answers are thrown away as duplicates. Real federations do the same.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the likeliest store first, and the rest only for keys that it missed | Right only for checks. Another store may hold a second label. Not built. |
+| Prove that a store's predicate is wholly contained in another's | Patterns could then travel together, but one small write ends the proof. Not built. |
+| Compare hashes of the two stores' triples | A collision would drop a row, and the hashes must travel anyway. Not built. |
+| A filter of the subjects that are exceptions, from comparing the terms themselves | Chosen. A write adds one key to it, and a false positive costs a request. |
+
+With covers and key filters, requests fell from 9.7 to 6.7 a query on seed 1, and the gain rose to 1.15 with only 0.2% of the traffic
+on learned plans. So on this workload it is the choice of stores, not of orders, that history improves.
+
+Two traps, both found on paper. A long answer is deduplicated by leaving each row to the first store that holds it, which loses the row if
+that store was left out; such an answer is now asked for again from all. And two stores can cover each other for
+one subject, so a store is dropped only in favour of one that is still being asked.
+
+## Updates
 
 An update's WHERE clause does without the proof between patterns. If pattern A was never sent to a
 store because pattern B had no such namespace, a concurrent insert for B would conflict with nothing
@@ -40,6 +65,6 @@ summary that widens. Caching fragments as well [gained nothing](round-trips.md#k
 
 ## What is left
 
-The cost model does not know which key filters are held, so it overprices bind joins where stores
-share a vocabulary, by up to ten times on the hostile workload. Trials correct that, at a cost.
+The cost model takes it that the filters which a plan needs are held, and knows nothing of covers. A plan
+that is tried before its filters exist can lose unfairly, and waits a dozen searches for another chance.
 `COUNT(*)` over a predicate must still read the triples of stores whose namespaces overlap.

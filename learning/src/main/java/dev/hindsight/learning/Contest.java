@@ -13,6 +13,9 @@ import java.util.List;
 final class Contest {
   static final double MARGIN = 0.92;
 
+  /** Where proofs leave nothing to ask, every plan costs next to nothing, and none may win. */
+  private static final double LEAST_SAVING_MICROS = 5;
+
   /** Pairs from which the spread of the ratio is taken as seen. */
   private static final int LEAST_PAIRS = 3;
 
@@ -78,7 +81,9 @@ final class Contest {
 
   /** Only once the pairs weigh as much as a mean run, lest light queries alone decide. */
   boolean isWon() {
-    return incumbent >= 2 * slack && upperBound() < MARGIN;
+    return incumbent >= 2 * slack
+        && incumbent - challenger >= LEAST_SAVING_MICROS * pairs.size()
+        && upperBound() < MARGIN;
   }
 
   /** Whether it is no better, over queries that include a fair share of the heavy ones. */

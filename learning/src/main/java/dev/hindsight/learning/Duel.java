@@ -22,12 +22,32 @@ final class Duel {
   private static final int LEAD_TO_HOLD = 2;
   private static final int DEFICIT_TO_FAIL = 5;
 
+  private static final int LEAD_TO_ENTER = 4;
+
+  private final double tolerance;
+  private final int leadToHold;
   private int pairs;
   private int lead;
 
+  Duel() {
+    this(TOLERANCE, LEAD_TO_HOLD);
+  }
+
+  private Duel(double tolerance, int leadToHold) {
+    this.tolerance = tolerance;
+    this.leadToHold = leadToHold;
+  }
+
+  /**
+   * Harder to win than the duel that keeps a plan, so that one on the edge does not come and go.
+   */
+  static Duel forEntry() {
+    return new Duel(1, LEAD_TO_ENTER);
+  }
+
   void add(long learnedNanos, long baselineNanos) {
     pairs++;
-    lead += learnedNanos <= baselineNanos * TOLERANCE ? 1 : -1;
+    lead += learnedNanos <= baselineNanos * tolerance ? 1 : -1;
   }
 
   /** The baseline had done twice the work, had taken longer, and had still not finished. */
@@ -41,7 +61,7 @@ final class Duel {
   }
 
   Verdict verdict() {
-    if (lead >= LEAD_TO_HOLD || (pairs >= MAX_PAIRS && lead >= 0)) {
+    if (lead >= leadToHold || (pairs >= MAX_PAIRS && lead >= leadToHold - LEAD_TO_HOLD)) {
       return Verdict.HOLDS;
     }
     return lead <= -DEFICIT_TO_FAIL || pairs >= MAX_PAIRS ? Verdict.FAILS : Verdict.UNDECIDED;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +33,7 @@ final class Explorer {
   private static final int REWARD_RUNS = 10;
 
   private static final double MOST_REWARD_MICROS = 100_000;
+  private static final double CLEAR_GAIN = 1.7;
   private static final int MAX_RUNNING = 16;
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
@@ -128,12 +129,16 @@ final class Explorer {
     }
     PreparedPlan challenger = cell.prepare(candidate);
     List<Study.Recent> panel = cell.study.shuffledPanel();
-    List<Trial.Bout> bouts = Trial.Bout.all(cell, selection, challenger);
-    int duels = challenger.id().equals(selection.baseline().id()) ? 0 : 2 * cell.study.revocations;
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> contest(trial, challenger, selection, panel, bouts, duels))
+        .run(
+            cell,
+            trial -> {
+              Fiber.becomeLong(); // Nothing is timed, so users may go first.
+              return trial.challenge(challenger, selection, panel);
+            })
+        .thenCompose(outcome -> vet(cell, selection, challenger, outcome))
         .thenAccept(
             outcome -> {
               running--;
@@ -148,23 +153,34 @@ final class Explorer {
             });
   }
 
-  private static Result contest(
-      Trial trial,
-      PreparedPlan challenger,
-      Selection selection,
-      List<Study.Recent> panel,
-      List<Trial.Bout> bouts,
-      int duels) {
-    if (duels == 0) {
-      Fiber.becomeLong(); // Nothing is timed, so users may go first.
+  /** A narrow winner may yet be slower than the baseline, so it is timed before anyone runs it. */
+  private CompletableFuture<Laboratory.Outcome<Result>> vet(
+      Cell cell, Selection selection, PreparedPlan challenger, Laboratory.Outcome<Contest> tried) {
+    Contest contest = tried.result();
+    if (contest == null
+        || !contest.isWon()
+        || challenger.id().equals(selection.baseline().id())
+        || (!cell.study.revoked && gain(cell, selection, contest) >= CLEAR_GAIN)) {
+      return CompletableFuture.completedFuture(
+          new Laboratory.Outcome<>(
+              contest == null ? null : new Result(contest, false), tried.spentMicros()));
     }
-    Contest contest = trial.challenge(challenger, selection, panel);
-    // A plan on the edge must not come and go with every lease.
-    return new Result(
-        contest,
-        contest.isWon()
-            && IntStream.range(0, duels)
-                .anyMatch(_ -> trial.duel(bouts).verdict() != Duel.Verdict.HOLDS));
+    List<Trial.Bout> bouts = Trial.Bout.all(cell, selection, challenger);
+    return laboratory
+        .run(
+            cell,
+            trial ->
+                new Result(
+                    contest, trial.duel(Duel.forEntry(), bouts).verdict() != Duel.Verdict.HOLDS))
+        .thenApply(
+            timed ->
+                new Laboratory.Outcome<>(
+                    timed.result(), tried.spentMicros() + timed.spentMicros()));
+  }
+
+  /** The baseline's work over the challenger's. */
+  private static double gain(Cell cell, Selection tried, Contest contest) {
+    return (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, contest.ratio());
   }
 
   private void judge(
@@ -186,7 +202,7 @@ final class Explorer {
     if (contest.isWon() && !result.slow()) {
       String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
-      cell.study.gain = (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, contest.ratio());
+      cell.study.gain = gain(cell, tried, contest);
       double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
       cell.study.misses = 0;

@@ -201,7 +201,7 @@ final class Guard {
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> trial.duel(bouts))
+        .run(cell, trial -> trial.duel(new Duel(), bouts))
         .thenAccept(
             outcome -> {
               running--;
@@ -263,7 +263,7 @@ final class Guard {
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";
-      cell.study.revocations++;
+      cell.study.revoked = true;
       cell.study.suggestion = plan.choices();
       decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {

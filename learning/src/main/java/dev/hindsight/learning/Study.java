@@ -48,8 +48,8 @@ final class Study {
   long lastSeenNanos;
   boolean onTrial;
 
-  /** For each plan that the guard has revoked, the next must win two duels before it is used. */
-  int revocations;
+  /** Once the guard has revoked a plan, each later one must win a duel before it is used. */
+  boolean revoked;
 
   /** Searches in a row that found nothing better. */
   int misses;
@@ -109,7 +109,7 @@ final class Study {
   /** Starts the search afresh, with no trust in what runs cost before. */
   void restart() {
     history.fade();
-    revocations = 0;
+    revoked = false;
     verdicts.clear();
     panel.replaceAll(recent -> new Recent(recent.query(), "", recent.micros()));
     misses = 0;

@@ -77,8 +77,7 @@ final class Trial {
   }
 
   /** Times learned plans against their baselines, on these queries in turn. */
-  Duel duel(List<Bout> bouts) {
-    Duel duel = new Duel();
+  Duel duel(Duel duel, List<Bout> bouts) {
     long lastNanos = 0;
     for (int turn = 0; turn < Duel.MAX_TURNS && duel.verdict() == Duel.Verdict.UNDECIDED; turn++) {
       Bout bout = bouts.get(turn % bouts.size());

@@ -9,6 +9,15 @@ import org.junit.jupiter.api.Test;
 
 class ContestTest {
   @Test
+  void noPlanWinsWhereNoneHasAnyWork() {
+    Contest contest = new Contest(0);
+
+    contest.add(0, 0);
+
+    assertFalse(contest.isWon());
+  }
+
+  @Test
   void aMuchCheaperPlanWinsOnceItHasBeatenAMeanRunsWorth() {
     Contest contest = new Contest(1000);
     contest.add(100, 900);

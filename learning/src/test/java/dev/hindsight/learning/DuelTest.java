@@ -8,6 +8,20 @@ import org.junit.jupiter.api.Test;
 
 class DuelTest {
   @Test
+  void aPlanThatIsSlightlySlowerKeepsItsPlaceButCannotGainOne() {
+    Duel keeping = new Duel();
+    Duel entering = Duel.forEntry();
+
+    for (int pair = 0; pair < 5; pair++) {
+      keeping.add(105, 100);
+      entering.add(105, 100);
+    }
+
+    assertEquals(Duel.Verdict.HOLDS, keeping.verdict());
+    assertEquals(Duel.Verdict.FAILS, entering.verdict());
+  }
+
+  @Test
   void aPlanTwiceAsSlowSeldomHoldsAndOneTwiceAsQuickSeldomFails() {
     assertTrue(share(2, Duel.Verdict.HOLDS) < 0.02);
     assertTrue(share(0.5, Duel.Verdict.FAILS) < 0.002);

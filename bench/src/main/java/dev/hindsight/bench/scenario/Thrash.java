@@ -6,10 +6,11 @@ import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
-import dev.hindsight.bench.report.Tally.Count;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class Thrash {
   }
 
   public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
-    Counters before = Counters.read(driver);
+    List<Counters> counters = new ArrayList<>(List.of(Counters.read(driver)));
     Map<String, List<ProcessHandle>> watched = new LinkedHashMap<>();
     watched.put(store, paused());
     watched.put(mirror, driver.processes().holding(mirror));
@@ -81,6 +82,7 @@ public final class Thrash {
                       double last = Objects.requireNonNullElse(used.put(name, now), now);
                       cores.computeIfAbsent(name, _ -> new double[END])[second - 1] = now - last;
                     });
+                counters.add(readCounters());
                 progress.second(second, tallies);
               });
     }
@@ -88,28 +90,39 @@ public final class Thrash {
     chart.panel("Cores used by each store's processes", cores);
     PAUSES.forEach(start -> chart.period(start, start + PAUSE_SECONDS, "pause"));
     chart.period(SLOW_FROM, END, "ten times slower");
+    judgePlans(counters, targets);
     judgePauses(targets.keep(report), targets);
     judgeSlowness(report, targets);
-    Counters grown = Counters.read(driver).since(before);
-    targets.note(
-        "in the whole run %,.0f plans won a trial, %,.0f were revoked and %,.0f lapsed"
-            .formatted(
-                grown.of("plans_adopted"), grown.of("leases_revoked"), grown.of("leases_lapsed")));
     return new Result(report, chart);
+  }
+
+  /**
+   * Learning goes on, so some plans win trials at any time. The pauses must not add to those, and
+   * must cost no plan its lease.
+   */
+  private static void judgePlans(List<Counters> bySecond, Targets targets) {
+    int calmEnd = PAUSES.getFirst();
+    Counters calm = bySecond.get(calmEnd).since(bySecond.getFirst());
+    Counters rest = bySecond.getLast().since(bySecond.get(calmEnd));
+    double lost = rest.of("leases_revoked") + rest.of("leases_lapsed");
+    targets.judge(lost == 0, "%.0f plans lost their lease from the first pause on".formatted(lost));
+    for (String change : List.of("plans_adopted", "queries_replanned")) {
+      double usual = calm.of(change) * (END - calmEnd) / calmEnd;
+      targets.judge(
+          rest.of(change) <= usual + 2 * Math.sqrt(usual + 1),
+          "%s: %.0f in the %d s before the first pause, %.0f in the %d s from it on"
+              .formatted(
+                  change.replace('_', ' '),
+                  calm.of(change),
+                  calmEnd,
+                  rest.of(change),
+                  END - calmEnd));
+    }
   }
 
   private static void judgePauses(Report report, Targets targets) {
     int calmEnd = PAUSES.getFirst();
     int pausesEnd = PAUSES.getLast() + PAUSE_SECONDS;
-    // Learning goes on, so some plans change at any time. The pauses must not add to that.
-    Tally calm = report.during(STORE, 0, calmEnd);
-    Tally disturbed = report.during(STORE, calmEnd, pausesEnd + NORMAL_SECONDS);
-    long calmChanges = calm.count(Count.PLAN_CHANGES);
-    double usual = (calmChanges + 2 * Math.sqrt(calmChanges + 1.0)) / Math.max(1, calm.answered());
-    targets.judge(
-        changes(disturbed) <= usual,
-        "plan changes in 1,000 queries that need the store: %.1f before, %.1f over the pauses"
-            .formatted(1000 * changes(calm), 1000 * changes(disturbed)));
     for (String group : List.of(STORE, MIRROR, NEITHER)) {
       Tally before = report.during(group, 0, calmEnd);
       Tally paused = new Tally();
@@ -153,8 +166,12 @@ public final class Thrash {
             .formatted(settled, usual, last.millis(99)));
   }
 
-  private static double changes(Tally tally) {
-    return (double) tally.count(Count.PLAN_CHANGES) / Math.max(1, tally.answered());
+  private Counters readCounters() {
+    try {
+      return Counters.read(driver);
+    } catch (IOException failed) {
+      throw new UncheckedIOException(failed);
+    }
   }
 
   /** The mirror's processes may list the store too, and must go on running. */
