@@ -21,6 +21,7 @@ final class Names {
     final List<Term> parameters = new ArrayList<>();
     final Map<Term, Operand> shared = new HashMap<>();
     int slots;
+    boolean remote;
   }
 
   Names() {
@@ -29,6 +30,17 @@ final class Names {
 
   private Names(Counts query) {
     this.query = query;
+  }
+
+  /** For the body of a SERVICE, which is translated only to see how it uses its variables. */
+  static Names remote() {
+    Names names = new Names();
+    names.query.remote = true;
+    return names;
+  }
+
+  boolean isRemote() {
+    return query.remote;
   }
 
   /** A scope that has only the given variables in common with this one. */

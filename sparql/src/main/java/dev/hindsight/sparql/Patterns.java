@@ -82,7 +82,10 @@ final class Patterns {
       case ElementData data -> values(data.getVars(), data.getRows());
       case ElementSubQuery subquery -> {
         List<Var> projected = Modifiers.projected(subquery.getQuery());
-        yield Modifiers.translate(subquery.getQuery(), projected, names.inner(projected));
+        // What lies inside is the endpoint's business, and may use its own aggregates.
+        yield names.isRemote()
+            ? new Algebra.Project(join(List.of()), names.slots(projected))
+            : Modifiers.translate(subquery.getQuery(), projected, names.inner(projected));
       }
       case ElementService service -> service(service);
       default ->
@@ -185,7 +188,7 @@ final class Patterns {
     for (Var variable : inScope(service.getElement())) {
       variables.put(variable.getVarName(), names.slot(variable));
     }
-    Names own = new Names();
+    Names own = Names.remote();
     boolean joinable = isJoinable(new Patterns(own).translate(service.getElement()));
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
