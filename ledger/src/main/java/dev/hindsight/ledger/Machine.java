@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +99,7 @@ final class Machine extends BaseStateMachine {
       Path file = snapshot.getFile().getPath();
       state = MemberFolder.readSnapshot(file);
       // Ratis does not sync a snapshot that it has received.
-      MemberFolder.sync(file);
+      Folders.sync(file);
       latestSnapshot = snapshot;
       setLastAppliedTermIndex(snapshot.getTermIndex());
       publish();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -117,7 +118,7 @@ final class MemberFolder implements AutoCloseable {
     try (OutputStream stream = new AtomicFileOutputStream(file.toFile())) {
       stream.write(out.array(), 0, out.size());
     }
-    sync(requireNonNull(file.getParent()));
+    Folders.sync(requireNonNull(file.getParent()));
   }
 
   static LedgerState readSnapshot(Path file) throws IOException {
@@ -131,12 +132,6 @@ final class MemberFolder implements AutoCloseable {
       throw new IOException(file + " is not an intact ledger snapshot of format " + FORMAT);
     }
     return LedgerState.decode(in);
-  }
-
-  static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
-      channel.force(true);
-    }
   }
 
   private static long checksum(byte[] bytes, int length) {

@@ -143,7 +143,7 @@ final class DataFolders implements AutoCloseable {
               target);
         }
       }
-      ShardStore.install(incoming, offer.manifest()).close();
+      ShardStore.install(incoming, offer.manifest());
       if (source == shard.id() && shard.parent() != Shard.NO_PARENT && offer.inRange()) {
         Files.createFile(incoming.resolve(IN_RANGE));
       }

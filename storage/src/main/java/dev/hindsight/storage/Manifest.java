@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +22,22 @@ record Manifest(long version, List<Entry> segments) {
       Segment segment = Segment.open(directory.resolve(name), negated);
       if (segment.checksum != checksum) {
         segment.release();
-        throw StoredFile.damaged(segment.path, "it is not the file that the manifest names");
+        throw mismatch(segment.path);
       }
       return segment;
+    }
+
+    /** Checks a copy of the file, and makes it durable. */
+    void install(Path directory) throws IOException {
+      Path path = directory.resolve(name);
+      if (StoredFile.check(path, Segment.MARKER) != checksum) {
+        throw mismatch(path);
+      }
+      Folders.sync(path);
+    }
+
+    private static HindsightException mismatch(Path path) {
+      return StoredFile.damaged(path, "it is not the file that the manifest names");
     }
   }
 

@@ -66,20 +66,21 @@ public final class ShardStore implements AutoCloseable {
     }
   }
 
-  /** Syncs, checks and opens a folder that holds a copy of a {@link Checkpoint}'s files. */
-  public static ShardStore install(Path directory, byte[] manifest) {
+  /**
+   * Checks and syncs a copy of a {@link Checkpoint}'s files, so that their folder can be opened.
+   */
+  public static void install(Path directory, byte[] manifest) {
     try {
       Path draft =
           Files.write(Files.createDirectories(directory).resolve(Manifest.DRAFT_NAME), manifest);
       Manifest checked = Manifest.read(draft);
       for (Manifest.Entry entry : checked.segments()) {
-        entry.open(directory).release();
+        entry.install(directory);
       }
       checked.publish(directory);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return open(directory);
   }
 
   private static boolean isSegment(Path path) {

@@ -145,7 +145,8 @@ class ShardStoreTest {
         for (Path file : checkpoint.files()) {
           Files.copy(file, folder.resolve(file.getFileName()));
         }
-        try (ShardStore peer = ShardStore.install(folder, checkpoint.manifest())) {
+        ShardStore.install(folder, checkpoint.manifest());
+        try (ShardStore peer = ShardStore.open(folder)) {
           assertEquals(1, checkpoint.version());
           assertEquals(1, peer.appliedVersion());
           assertEquals(Set.copyOf(Quads.range(0, 100)), Quads.all(peer, 1));
