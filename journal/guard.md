@@ -9,7 +9,7 @@ on the hostile workload the baselines need five times the work.
 
 ## What was built
 
-A learned plan holds a 34 s lease, and only a duel renews it: recent queries run on the plan and on the
+A learned plan holds a 44 s lease, and only a duel renews it: recent queries run on the plan and on the
 baseline, on one snapshot, in alternating order. It is a sign test. A lead of two pairs holds, a deficit
 of five fails, and 15 pairs decide by majority. A baseline that has done twice the work, has taken longer
 and is still running is cut off, and counts as two. Each gateway has its turn between 14 and 28 s, the
@@ -29,7 +29,7 @@ of learning. Figures are mean work per query, in µs; the baselines need 3,837.
 | As built | 724 | 680 | 672 | 679 | 673 | 0 |
 | Trials and renewals stop with the planner | 711 | 785 | 1,545 | 2,415 | 2,385 | 366 |
 
-Learning went on without the planner: 56 more plans were adopted. Ten minutes were not run.
+Learning went on without the planner: 56 more plans were adopted. These are in the first work weights.
 
 ## What went wrong
 
@@ -39,15 +39,45 @@ Learning went on without the planner: 56 more plans were adopted. Ten minutes we
   which also keeps a pause from revoking anything. A plan is adopted on work and duels straight afterwards,
   and 16 trials may run. At a rate of 300 instead of 500, 109 plans were then adopted in the first 5 s.
 - **Renewals came in waves.** Plans that were learned together fell due together, within 6 s, and in one
-  run the median rose from 4 ms to between 20 and 60 ms just then. The window is now 14 s wide, and duels run one at a
-  time unless they fall behind. Other load on the machine made the gain too noisy to state.
+  run the median rose from 4 ms to between 20 and 60 ms just then. The window is now 14 s wide. Other load on the machine made the gain too noisy to state.
 - **Plans on the edge came and went.** About 2% of duels failed, and the search took up such plans
-  again. Each revocation now adds two duels that the class's next plan must win before it is used.
+  again. Two more duels for each revocation helped little: on the stand-in, plans that saved a fifth of the work and were about as quick as
+  the baseline were still revoked at two or three a minute. A narrow winner, or one after a revocation, must now win a duel with no
+  tolerance and a lead of four before it is used.
+- **A saturated machine made duels a coin toss.** One in twelve failed, among them a plan with a quarter of the work
+  whose users saw 23 ms against 34. Now a second duel must agree, and 109 revocations became 23 in the same test (the work weights changed too). Judging
+  congested pairs by work was rejected on paper: it would blind the guard to any cost that the model lacks.
+- **Trials started together every two seconds**, when folds are taken, and every other second's p99 was two to three times
+  its neighbours'. Duels now run one at a time, nearest to lapsing first, and searches in the lane of long queries.
+- **Six seconds of grace fed an overload.** After 25 s without traffic every lease fell due at once. Near saturation about 120
+  lapsed before their turn and fell back on baselines with five times the work, and 2,380 queries were refused. The grace is now 16 s.
 - **The last gateway's turn plus its grace outlasted the term**, 38 s against 34. A unit test found it.
 
 ## What it costs
 
-About five runs for each learned class in every 20 s, because a baseline is cut off only between pages. On
-the hostile workload, with some 370 such classes, trials of both kinds were 30% of the queries' work at 600
-queries/s and 60% at 300. On the stand-in at 1,000 queries/s they were 1 to 3%. Guarding only the classes
-that can move a shape's median would cut that, but many small classes together can move it, so all are guarded.
+At first each class had its own duel, of about five runs in every 20 s. On the hostile workload, with some 400 such classes, trials
+of both kinds were 40% of the queries' work at 770 queries/s. Guarding only the large classes would not do, since many small ones
+together can move a median. But the promise is about a shape, so its settled classes now share one duel, on queries drawn in
+proportion to their traffic. A class is tried alone while it is new, in doubt, or 1.4 times dearer than at its last own duel. Trials
+were then 24% of the work over the first two minutes at that rate (on another seed), and 7% at full speed.
+
+## Pauses
+
+`bench thrash` on the stand-in, 2 million edges, seed 2, at 3,050 queries/s on 6 cores. The paused store has three replicas. Without the
+defence, mirrors are never used, and trials and duels go by latency whatever the replicas did.
+
+| | As built | No defence |
+|---|---|---|
+| p99 in the pauses, of queries that need the store | 12 ms | 3,934 refused |
+| Of those that need neither it nor its mirror (before the pauses) | 7.6 ms (7.2) | 149 ms (31) |
+| Back within 40 ms after the last pause | 0 s | 7 s |
+| The slow store's queries are as quick as usual after | 6 s | never |
+| Leases lost in the first 65 s | 3 | 11 |
+
+The first criterion for plans counted queries that ran on another plan than last time. It was missed twice, with 0.5 in 1,000 against
+0.1 before the pauses, and 2.9 against 1.0. But one ordinary adoption for a hot shape gives hundreds of those, so it could not
+show a cause, and the gateways' counters replaced it. The log of the run above shows that the two revocations in or just after a pause were of
+shapes that never read the paused store. They led to the stricter duel for narrow winners.
+
+Those first two runs missed other targets as well. In one, the whole machine stalled for 10 s for lack of memory, between two pauses, and
+31,000 queries went unanswered. In the other, a busy host had p99 at 65 ms before any pause, and it was over 40 ms in single seconds until 10 s after the last.

@@ -1,6 +1,7 @@
 # The predictor
 
-All figures come from a 32-core virtual machine that other jobs held at a load of 35 to 130. So they are
+Today's figures are in [the manual](../docs/learning.md#measured). Those here, up to "Calibration", are in the first
+work weights, which are about half of today's. They come from a 32-core virtual machine that other jobs held at a load of 35 to 130. So they are
 mostly of *work* (counted, in µs) and of CPU time; throughput there moves by half from one minute to the
 next. Hostile has 1 million edges, the stand-in 2 million, and biomed 2.9 million, each on 3 nodes. Seed 1
 was for tuning and seed 2 for the figures. Work and regret were taken by driving one `Learner` directly
@@ -38,7 +39,7 @@ On seed 1 the trees were level on unseen hostile shapes (1,204 against 1,258), s
 the planner asks about steps that no sane plan has run, and seeks out whichever of them the trees
 underrate. Until whole scans were exempted, they picked plans of 39,619. Ratios fall back on the catalog there.
 
-## Results
+## First results
 
 | | Hostile | Stand-in | Biomed |
 |---|---|---|---|
@@ -57,8 +58,7 @@ sampling; its regret is the fairer figure. The hostile run fell behind, and took
 traffic. Worse runs: hostile with 45 s to learn instead of 75 gave 1.8, 2.9 and 3.2, and three rounds of the stand-in gave
 0.66 to 0.84, at 1 to 6% more CPU. Seed 1 of hostile gave 4.2, 4.4 and 2.8. Throughput needs a quiet machine.
 
-A gain of 10 is out of reach on this workload: the best plans that the search finds have only 4.5 times less work
-than the baseline's. The search shares the model, beside its random plans, so regret is a lower bound.
+The search shares the model, beside its random plans, so regret is a lower bound.
 
 Choosing a plan takes 0.3 to 0.8 µs in a warm loop. In a profile of the stand-in at 2,000 queries/s, the learning code on
 all nodes took 2.4% of the CPU, of which 0.6 points are look-ups that the baseline makes too. That leaves out
@@ -77,7 +77,38 @@ Only the shapes that the load flips, at 150 queries/s. Without the defence, gate
 The defence ends better and starts worse. On seed 1 it had the right plans from the first query (1,563, and 1,633 at the
 end). On seed 2 the cost model, which knows nothing of key filters, overpriced the old plans up to a hundredfold and
 left them for baselines. The third row tried to mend that, together with a smaller budget for trials. It recovered
-more slowly and was dropped. Teaching the cost model about key filters is the real mend.
+more slowly and was dropped. Teaching the cost model about key filters was the real mend: it now takes a key to go only to the
+stores that hold it, and regret 30 s after a load or a delete is 1.03 to 1.07.
+
+## Calibration, and where the gain went
+
+The first weights were guesses. I ran 79 mixes of three shapes for a second each, half with `planner=baseline`, on 6 cores of a
+busy machine with a process for each store. Then I fitted the CPU time of gateways and replicas to the work counters, by
+non-negative least squares on relative error.
+
+| µs for each | Query | Request | Round | Key and probe | Entry | Value returned | Error |
+|---|---|---|---|---|---|---|---|
+| Guessed | | 15 | 20 | 0.5 | 0.01 | 0.15 | 14%, once doubled |
+| Fitted | 116 | 31 | 63 | 0.65 | 0 | 0.39 | 13% |
+| In use | | 30 | 60 | 0.7 | 0.02 | 0.38 | |
+
+I expected requests to be badly underrated, and better weights to change many plans. They were not: all was about half of the truth,
+and only a round moved against the rest. Fitted apart, a request costs 17 µs on the hostile workload, where a dozen share
+a wake-up, and 41 on the stand-in. The baseline uses the new weights too.
+
+The hostile gain was stuck at 2.9. A profile of the gateway and the list of decisions showed why.
+
+| Cause | Mend |
+|---|---|
+| A learned query still sent 42 requests, many for checks that found nothing | [Filters of pairs](source-selection.md) |
+| Probing two filters for each key and store was 17% of the gateway | A check now probes one |
+| Duels were another 17% | [One for each shape](guard.md#what-it-costs), and a baseline is not started again |
+| 109 revocations in 100 s left hot classes on baselines with two to four times the work | [A second duel must agree](guard.md#what-went-wrong) |
+
+Seed 1 gave 3.3 after some of these, and seed 2 gave 5.2 after all. The seeds differ more than the mends: the baseline's orders
+need 2.9 to 3.1 times the best work on seed 1, and 5.6 on seed 2. Ten is out of reach by choosing plans, since regret is then 1.02.
+What is left is 25 requests a query, because any few dozen keys lie in all twelve stores. Fewer would take another way of
+running, such as one request to a store for all the patterns of a star.
 
 ## Wrong guesses
 
@@ -86,6 +117,8 @@ more slowly and was dropped. Teaching the cost model about key filters is the re
 - **True fan-outs are not enough.** With them the model still priced some plans at 4 to 12 times their work, again for key
   filters. So trials also take plans one edit away that the model thinks up to twice as dear.
 - **A flat 2% for trials is wrong both ways.** Hostile ran dry after 5 s, at a regret of 1.40, while the stand-in spent it on
-  nothing. It is now 1%, plus a share of what learning has saved, plus a reward for each win.
+  nothing. It is now 2% of the calibrated work, plus a share of what learning has saved, plus a reward for each win.
+- **A ratio needs a denominator.** Filters can prove an answer empty with no request. Two plans then each "needed 0.0 of the work" of
+  the other, and swapped several times a second. A winner must now save 5 µs a run.
 - **Re-planning mid-run matters less than expected.** It touched under one query in a thousand on the generated workloads,
   where the baseline's pessimism makes budgets generous. On biomed it was six in a thousand at first.

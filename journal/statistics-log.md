@@ -51,3 +51,20 @@ for each event loop, at any rate of queries.
 | 1,200,000 | 321,000 | 4,363,195 | yes |
 
 The file never passed 18 MB. After 5.8 million runs it replayed in 58 ms and compacted to 0.5 MB.
+
+## With folding taken out
+
+`bench contention` on the stand-in at 4,400 queries/s on 6 cores, with three planners.
+
+| Share of all CPU time | Gateway's learning thread | Planners | Shed |
+|---|---|---|---|
+| Folded | 1.2% | 0.7% | 0 |
+| Every run sent whole | 1.6% | 2.6% | 0 |
+
+So at this rate folding saves the 3% target and no samples. Whole runs would first be shed at 4,096 for each event loop in a quarter of a second.
+
+## Many gateways
+
+Gateways told each other of every renewal four times a second. By arithmetic, 140 of them would each spend 2,000 packets a second on that, as
+much as on their clients. Telling a few in turn would delay news by seconds, and the next gateway would then repeat the duel. So beyond nine
+they stand in a square, and news goes along a row and down the columns in two steps. They also call the planners less often.
