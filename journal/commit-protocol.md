@@ -95,6 +95,7 @@ staged (`Rehearsal`, 663c5b6; the commit before it has the old way). Thread CPU,
 
 The acknowledgement comes later by the first column. The one whole run since, at a load average of 87, loaded
 0.96 million a second with the same CPU time. Followers are not sent a stage, and still link after the commit.
+Rehearsals went stale, and were replaced by [prepared loads](prepared-loads.md).
 
 ## Splitting a shard
 
