@@ -71,8 +71,55 @@ But at 2,000 offered to a cold cluster, refusals still take 90 ms at the median 
 nothing is answered in the first second. The likely cause is parsing and planning on the loop before
 they are compiled. Warming up before reporting ready was not tried.
 
+## Queues that nothing saw
+
+On 118 one-core machines at one and a half times capacity, queries timed out and none got a 429. Three
+causes were found. None of the cures has been run at that size.
+
+- **Too few connections to fill a lane.** 3,400 connections over 57 gateways are 60 each, and a lane is 96 wide.
+  The backlog waited in the clients. A lane whose timer is always late now narrows to 100 ms of work, down to 24.
+  This replaced narrowing while shedding. `LaneTest` simulates it.
+- **One accept a turn.** Netty's epoll listener reports an accept as a short read, which ends its loop whatever
+  `maxMessagesPerRead` says. The fault checker found it; an earlier fix had changed nothing.
+- **Slow requests making way for more.** When all were slow for want of CPU, a lane ran three times its width.
+  A request must now also be four times older than is usual.
+
+A turn of the loop is now about 4 ms of fibers, and those that wake later queue where a timer can see them. So a
+refusal's delay no longer depends on a lane's width.
+
+The rest of this page was measured with `bench surge` and `bench run`, as in
+[operations](../docs/operations.md#under-overload), one run each.
+
+## The onset
+
+At five times the peak, refusals took 7 ms at the median but 194 ms at p99. The slow ones were at the start: in
+200 ms of patience the queue took every connection that the driver had. Shorter patience would refuse after every
+pause. But a pause shows as a dip in the rate of finished requests, and a rise in demand does not. Shedding after 100 ms
+without a dip brought that p99 to 21 and 29 ms.
+
+A cold gateway finishes about ten queries in its first second. At 2,000 offered, bounded turns took its refusals
+from 2.4 s to 1.3 s at p99; those had waited and expired. With room for only 32 until 100 have finished, it is 75 ms.
+Warming up before reporting ready was not tried.
+
+## Clients that retry at once
+
+A refusal is mostly the kernel's work (`send` was 15% of a gateway at five times the peak), so the only saving is
+to send fewer. Holding every refusal back would exhaust an open-loop client's connections. Queueing the retries
+would reward them. So only a connection that ignores `Retry-After` is held: for 25 ms, and for longer once refusals
+outnumber answers ten to one.
+
+## One overloaded store
+
+Its queries used to fill the lane, and then everyone was refused. Refusing in the replica would not help when it is
+paused, and refusing in the router would lose the fairness between clients. Instead a query that meets a shard whose
+replies have all been late for 100 ms moves to a lane for that store. Late is relative to the other shards, so a
+cluster that is overloaded everywhere still sheds at the door, where it is cheapest.
+
 ## Wrong guesses
 
+- That a late loop always means overload. Narrowing refused 64 closed-loop clients on a gateway that was merely
+  cold, so it now waits for 5,000 finished requests.
+- That a store's lane may refuse any query. On a cold cluster some had by then run for three seconds.
 - The first fairness rule let a client with nobody waiting in unless the whole queue was four times
   its room. The simulation in `LaneTest` showed a polite client refused just after a flood began,
   while the flood's first half second was still queued. A newcomer waits only one turn of each other

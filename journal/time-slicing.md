@@ -3,8 +3,8 @@
 ## The problem
 
 Twenty clients sending 30-second queries should less than double the light queries' p99. Every
-fiber passed after half a millisecond, yet light queries took seconds. **The target is not met**:
-the seconds are gone, but the p99 is still about three times its usual value, or more.
+fiber passed after half a millisecond, yet light queries took seconds. A first design left their p99 at three
+times its usual value; [the second](#from-three-times-to-under-two) meets the target.
 
 ## Method
 
@@ -19,7 +19,7 @@ clients ranged from 10 to 40 ms between runs, so only large differences mean any
 | One queue of long fibers; big sorts and rehashing off the loop | 96 ms | 4,555 ms | 11 ms |
 | All three findings below | 14 ms | 73 ms | 25 ms |
 
-## The design
+## The first design
 
 A fiber is long once it has computed for 20 ms, or is predicted to be heavy. A loop's long fibers
 share one slice in each turn. While a short HTTP request is in flight on that loop they rest four
@@ -41,10 +41,32 @@ It changed nothing on the mix. Running each kind alone, with a profile and a GC 
 
 The three were not measured apart.
 
+## From three times to under two
+
+`bench heavy` at 1,000 queries a second, as in [operations](../docs/operations.md#under-overload). Each row is one
+run of three rounds, and adds to the row before.
+
+| Change | Light p99 alone, and beside them | Each round's ratio |
+|---|---|---|
+| The first design | 18.7, 80.9 ms | 2.7, 2.9, 3.6 |
+| Rest after any short fiber in the last 20 ms, on replicas too | 11.5, 23.3 ms | 1.9, 1.7, 2.3 |
+| Breathe while reading a page; long from 100 ms | 11.2, 23.0 ms | 2.1, 2.8, 1.8 |
+| A tenth of the loop, pages of 2,048 rows, the clock four times as often | 9.3, 13.3 ms | 1.7, 1.4, 1.2 |
+
+Resting after any recent short work, rejected above, was the larger gain. Between two requests nothing is in flight,
+so the loops had run flat out: 134% of a core for two, against about 85% now. The next request then met a slice
+under way and a crowded machine. A log of every step over 3 ms gave the last row: most came from the work on one page.
+
+The price is that a long query beside steady traffic gets a tenth of a core. So a fiber now counts as long
+only after 100 ms, not 20.
+
+Idle-priority threads would let the kernel do this. They were not tried: a fiber shares its loop's connections
+without locks, and a starved thread delays the whole process's safepoints.
+
 ## What is left
 
-- The first seconds of a new kind of heavy query are the worst (p99 of 100 to 500 ms). Compilation
-  is the likely cause: it was 28% of one profile.
-- `TermTable` still grows on the loop, and a sort on another thread runs to its end when cancelled.
-- A replica-only node never rests, since it has no HTTP requests. That layout was not measured, nor
-  was the speed of a long query alone.
+- `TermTable` still grows on the loop. The longest step seen, of 127 ms, was not traced.
+- A large sort runs on another thread, which does not rest. It does stop when its query is cancelled.
+- With 256 closed-loop clients, the real drug shapes had a p99 of 1.1 s on 32 cores. With 64 clients on four cores it
+  is 136 ms. One shape in thirty took 15 ms on one shard, which at that rate is over two of its three cores, so the
+  clients probably gathered there. That is arithmetic, not a profile.

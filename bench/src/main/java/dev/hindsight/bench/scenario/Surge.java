@@ -93,10 +93,12 @@ public final class Surge {
             Thread::startVirtualThread);
     Report calm = targets.keep(driver.run(steady, start, progress));
     Report surged = targets.keep(surging.join());
+    // A run's last second also holds whatever was answered after it.
+    int seconds = STOP - START - 1;
     Tally queries =
-        calm.during(Tallies.QUERIES, START, STOP)
-            .add(surged.during(Tallies.QUERIES, 0, STOP - START));
-    double served = (double) queries.answered() / (STOP - START);
+        calm.during(Tallies.QUERIES, START, START + seconds)
+            .add(surged.during(Tallies.QUERIES, 0, seconds));
+    double served = (double) queries.answered() / seconds;
     long failed =
         calm.queries().count(Tally.Count.FAILED) + surged.queries().count(Tally.Count.FAILED);
     targets.judge(
@@ -110,8 +112,8 @@ public final class Surge {
         refusals.millis(99) < Report.P99_LIMIT_MILLIS,
         "%s: %,d refusals, p50 %.0f ms, p99 %.0f ms"
             .formatted(name, refusals.answered(), refusals.millis(50), refusals.millis(99)));
-    double normal =
-        Math.max(Report.P99_LIMIT_MILLIS, 2 * calm.during(Tallies.QUERIES, 1, START).millis(99));
+    double usual = calm.during(Tallies.QUERIES, 1, START).millis(99);
+    double normal = Math.max(Report.P99_LIMIT_MILLIS, Double.isFinite(usual) ? 2 * usual : 0);
     Predicate<Tally> isNormal = second -> second.millis(99) <= normal;
     targets.judge(
         IntStream.range(STOP + RECOVERY_SECONDS, END)
