@@ -66,15 +66,27 @@ final class LadderCommand extends DrivingCommand {
     }
     Files.createDirectories(folder);
     List<Report> reports = new ArrayList<>();
-    Instant start = Instant.ofEpochSecond(startAt);
-    for (double rate : rates) {
-      Report report =
-          driver.run(load(rate, clients, WARMUP_SECONDS, stepSeconds), start, progress());
-      reports.add(report);
-      report.write(folder.resolve(reports.size() + ".json"));
-      out().printf("%,9.0f/s queries %s%n", rate, Summary.line(report.queries()));
-      out().printf("%12swrites  %s%n", "", Summary.line(report.totals.get(Tallies.WRITES))).flush();
-      start = start.plusSeconds(WARMUP_SECONDS + stepSeconds + restSeconds);
+    for (int step = 0; step < rates.size(); step++) {
+      double rate = rates.get(step);
+      Instant start =
+          Instant.ofEpochSecond(
+              startAt + (long) step * (WARMUP_SECONDS + stepSeconds + restSeconds));
+      try {
+        Report report =
+            driver.run(load(rate, clients, WARMUP_SECONDS, stepSeconds), start, progress());
+        reports.add(report);
+        report.write(folder.resolve((step + 1) + ".json"));
+        out().printf("%,9.0f/s queries %s%n", rate, Summary.line(report.queries()));
+        out()
+            .printf("%12swrites  %s%n", "", Summary.line(report.totals.get(Tallies.WRITES)))
+            .flush();
+      } catch (Driver.TooLate late) {
+        out().printf("%,9.0f/s queries left out: %s%n", rate, late.getMessage()).flush();
+      }
+    }
+    if (reports.size() < rates.size()) {
+      BenchCommand.requireCorrect(reports);
+      throw new IOException("steps were left out; give a later --start-at or a longer --rest");
     }
     return reports;
   }

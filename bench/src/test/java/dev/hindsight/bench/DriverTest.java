@@ -17,11 +17,14 @@ import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.Traffic;
 import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class DriverTest {
   private static final Load LOAD = new Load(100, 0, 0, 1, 1, 0.3, true, Map.of());
@@ -101,6 +105,26 @@ class DriverTest {
 
     assertEquals(Double.POSITIVE_INFINITY, report.queries().millis(50));
     assertFalse(report.sustained());
+  }
+
+  @Test
+  void aLadderGoesOnAfterAStepThatItMissed(@TempDir Path folder) {
+    judge.fault = Fault.NONE;
+    long longAgo = Instant.now().getEpochSecond() - 1000;
+    String arguments =
+        "--workload hostile --edges 100k --seed 3 --draws 50 --connections 2 --quiet --rates 5,5 --step 1s --url %s --start-at %d --out %s"
+            .formatted(judge.url(), longAgo, folder);
+    StringWriter printed = new StringWriter();
+
+    int status =
+        new CommandLine(new LadderCommand())
+            .setOut(new PrintWriter(printed))
+            .setErr(new PrintWriter(new StringWriter()))
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments.split(" "));
+
+    assertEquals(1, status);
+    assertEquals(2, printed.toString().lines().filter(line -> line.contains("left out")).count());
   }
 
   @Test

@@ -55,6 +55,13 @@ public final class Driver implements AutoCloseable {
     }
   }
 
+  /** The set time passed while the driver prepared. It has sent nothing, and can run again. */
+  public static final class TooLate extends IllegalArgumentException {
+    TooLate(@Nullable Instant startAt) {
+      super("the driver was not ready by " + startAt);
+    }
+  }
+
   /** Hears of each second as it ends, on the thread that called {@link #run}. */
   @FunctionalInterface
   public interface Listener {
@@ -116,7 +123,7 @@ public final class Driver implements AutoCloseable {
     Duration wait =
         startAt == null ? Duration.ofMillis(20) : Duration.between(Instant.now(), startAt);
     if (wait.isNegative()) {
-      throw new IllegalArgumentException("the driver was not ready by " + startAt);
+      throw new TooLate(startAt);
     }
     long start = System.nanoTime() + wait.toNanos();
     for (int i = 0; i < senders.size(); i++) {
