@@ -12,6 +12,7 @@ The usual differential run, 3,000 cases, passed. Runs of a million did not:
 | First | 24 | Of the nine that we saw, seven were in EXISTS. Two crashed the planner: a filtered group inside `GRAPH ?g` did not report that it binds `?g`. |
 | Second, commit 2ec1b07 | 8 | Seven ordered subqueries inside EXISTS. One flattened subquery that reported only the variables that it binds. |
 | The same seeds, commit cf4c3b2 | 0 | |
+| Fresh seeds, commit 9a6f860 | 0 | |
 
 ## What was chosen
 
