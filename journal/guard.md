@@ -31,6 +31,11 @@ of learning. Figures are mean work per query, in µs; the baselines need 3,837.
 
 Learning went on without the planner: 56 more plans were adopted. These are in the first work weights.
 
+`bench outage` then ran ten minutes at 3,100 queries/s. It renewed 13,415 leases and none lapsed, and work for a query was 1.26 ms against
+1.20 in the two minutes of learning before. Yet it missed both targets, and the peak fell by a quarter. Median latency showed no trend for eight minutes,
+and then rose tenfold in one step; in the next run even the driver needed 1.6 times its usual CPU time. So the shared host is the likely
+cause, but only a quiet machine can show that.
+
 ## What went wrong
 
 - **Pairs that met a stalled replica were thrown away.** On a saturated machine nearly every run is
@@ -77,7 +82,7 @@ defence, mirrors are never used, and trials and duels go by latency whatever the
 The first criterion for plans counted queries that ran on another plan than last time. It was missed twice, with 0.5 in 1,000 against
 0.1 before the pauses, and 2.9 against 1.0. But one ordinary adoption for a hot shape gives hundreds of those, so it could not
 show a cause, and the gateways' counters replaced it. The log of the run above shows that the two revocations in or just after a pause were of
-shapes that never read the paused store. They led to the stricter duel for narrow winners.
+shapes that never read the paused store. They led to the stricter duel for narrow winners, with which the scenario has not been run.
 
 Those first two runs missed other targets as well. In one, the whole machine stalled for 10 s for lack of memory, between two pauses, and
 31,000 queries went unanswered. In the other, a busy host had p99 at 65 ms before any pause, and it was over 40 ms in single seconds until 10 s after the last.

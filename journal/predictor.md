@@ -78,7 +78,11 @@ The defence ends better and starts worse. On seed 1 it had the right plans from 
 end). On seed 2 the cost model, which knows nothing of key filters, overpriced the old plans up to a hundredfold and
 left them for baselines. The third row tried to mend that, together with a smaller budget for trials. It recovered
 more slowly and was dropped. Teaching the cost model about key filters was the real mend: it now takes a key to go only to the
-stores that hold it, and regret 30 s after a load or a delete is 1.03 to 1.07.
+stores that hold it, and regret 30 s after a load or a delete is 1.02 to 1.07.
+
+The p99 target is still missed. The plans are right, but with the file loaded the best plans need more work, and 70% of the earlier goodput
+is then about all that the cluster can do. A last run at 2,000 queries/s was worse again, with 900 refusals. The host was slow then: a query
+cost the driver, a fresh process, 1.6 times its usual CPU time, and each server role the same. That run was saturated before its load began.
 
 ## Calibration, and where the gain went
 
@@ -106,8 +110,8 @@ The hostile gain was stuck at 2.9. A profile of the gateway and the list of deci
 | 109 revocations in 100 s left hot classes on baselines with two to four times the work | [A second duel must agree](guard.md#what-went-wrong) |
 
 Seed 1 gave 3.3 after some of these, and seed 2 gave 5.2 after all. The seeds differ more than the mends: the baseline's orders
-need 2.9 to 3.1 times the best work on seed 1, and 5.6 on seed 2. Ten is out of reach by choosing plans, since regret is then 1.02.
-What is left is 25 requests a query, because any few dozen keys lie in all twelve stores. Fewer would take another way of
+need 2.9 to 3.1 times the best work on seed 1, and 5.6 on seed 2. Regret is then 1.02, so choosing plans can give no more. At 10 million edges, where a baseline
+query costs three times as much, seed 11 gave 9.2. What is left is 25 requests a query, because any few dozen keys lie in all twelve stores. Fewer would take another way of
 running, such as one request to a store for all the patterns of a star.
 
 ## Wrong guesses

@@ -50,6 +50,8 @@ for each event loop, at any rate of queries.
 | 300,000 | 258,000 | 195,861 | yes |
 | 1,200,000 | 321,000 | 4,363,195 | yes |
 
+A later run had two clients that each sent every 20 ms, for 10 s at each rate. It logged all of 150,000 a second, twice, and 292,000 of 300,000.
+
 The file never passed 18 MB. After 5.8 million runs it replayed in 58 ms and compacted to 0.5 MB.
 
 ## With folding taken out
