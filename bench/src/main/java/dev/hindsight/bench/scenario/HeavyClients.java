@@ -2,7 +2,6 @@ package dev.hindsight.bench.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Endpoint;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 
 /** Clients that each send one endless query after another, until they are told to stop. */
 final class HeavyClients implements AutoCloseable {
@@ -59,7 +59,7 @@ final class HeavyClients implements AutoCloseable {
           body -> body.write(query.getBytes(UTF_8)));
     } catch (IOException failed) {
       outcome = ("" + failed.getMessage()).replaceAll("(?s).*\"code\":\"(\\w+)\".*", "$1");
-      Driver.sleepUntil(System.nanoTime() + REST_NANOS);
+      LockSupport.parkNanos(REST_NANOS);
     }
     if (!Thread.currentThread().isInterrupted()) {
       outcomes.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
