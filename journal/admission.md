@@ -95,7 +95,7 @@ The rest of this page was measured with `bench surge` and `bench run`, as in
 At five times the peak, refusals took 7 ms at the median but 194 ms at p99. The slow ones were at the start: in
 200 ms of patience the queue took every connection that the driver had. Shorter patience would refuse after every
 pause. But a pause shows as a dip in the rate of finished requests, and a rise in demand does not. Shedding after 100 ms
-without a dip brought that p99 to 21 and 29 ms.
+without a dip brought that p99 to 21 and 29 ms, but it was 236 ms in a run whose throughput had sagged, and 319 ms under a profiler.
 
 A cold gateway finishes about ten queries in its first second. At 2,000 offered, bounded turns took its refusals
 from 2.4 s to 1.3 s at p99; those had waited and expired. With room for only 32 until 100 have finished, it is 75 ms.
@@ -108,6 +108,11 @@ to send fewer. Holding every refusal back would exhaust an open-loop client's co
 would reward them. So only a connection that ignores `Retry-After` is held: for 25 ms, and for longer once refusals
 outnumber answers ten to one.
 
+That is enough for 425 clients on four cores, and not for 3,000. It may also do harm. An open-loop client that has run out of
+connections reuses each at once, and is then held like a retrying one: 1,600 free connections carry about 60,000 refusals a
+second, and five times the peak on 32 cores needs 80,000. That run did collapse. It should be repeated without the hold, and with more
+connections and driver threads.
+
 ## One overloaded store
 
 Its queries used to fill the lane, and then everyone was refused. Refusing in the replica would not help when it is
@@ -119,6 +124,8 @@ cluster that is overloaded everywhere still sheds at the door, where it is cheap
 
 - That a late loop always means overload. Narrowing refused 64 closed-loop clients on a gateway that was merely
   cold, so it now waits for 5,000 finished requests.
+- Two runs of `bench surge` were thrown away: one overlapped other drivers, and in the other, nodes that `bench failover` had
+  restarted shared the driver's one core.
 - That a store's lane may refuse any query. On a cold cluster some had by then run for three seconds.
 - The first fairness rule let a client with nobody waiting in unless the whole queue was four times
   its room. The simulation in `LaneTest` showed a polite client refused just after a flood began,

@@ -52,6 +52,7 @@ run of three rounds, and adds to the row before.
 | Rest after any short fiber in the last 20 ms, on replicas too | 11.5, 23.3 ms | 1.9, 1.7, 2.3 |
 | Breathe while reading a page; long from 100 ms | 11.2, 23.0 ms | 2.1, 2.8, 1.8 |
 | A tenth of the loop, pages of 2,048 rows, the clock four times as often | 9.3, 13.3 ms | 1.7, 1.4, 1.2 |
+| The same again | 16.8, 31.0 ms | 2.5, 2.0, 1.1 |
 
 Resting after any recent short work, rejected above, was the larger gain. Between two requests nothing is in flight,
 so the loops had run flat out: 134% of a core for two, against about 85% now. The next request then met a slice
@@ -66,6 +67,8 @@ without locks, and a starved thread delays the whole process's safepoints.
 ## What is left
 
 - `TermTable` still grows on the loop. The longest step seen, of 127 ms, was not traced.
+- On one core, the benchmark's interrupted clients spun and kept the next ones from sending, so the small runs' check of
+  abandoned queries saw only those of the last round. That is mended, and has not been run since.
 - A large sort runs on another thread, which does not rest. It does stop when its query is cancelled.
 - With 256 closed-loop clients, the real drug shapes had a p99 of 1.1 s on 32 cores. With 64 clients on four cores it
   is 136 ms. One shape in thirty took 15 ms on one shard, which at that rate is over two of its three cores, so the
