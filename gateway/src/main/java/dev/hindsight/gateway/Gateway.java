@@ -8,7 +8,6 @@ import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Backend;
-import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
@@ -23,7 +22,6 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.KeyFilters;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultCache;
-import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import io.netty.handler.ssl.SslContext;
@@ -35,7 +33,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLException;
-import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -132,15 +129,8 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways) {
-    loadJena();
+    WarmUp.run(network);
     return new Gateway(settings, network, ledger, planners, gateways);
-  }
-
-  /** Two threads that start to use Jena at once deadlock in its classes' initialisers. */
-  private static synchronized void loadJena() {
-    JenaSystem.init();
-    Lookups.allTriples();
-    Queries.parseUpdate("CLEAR ALL");
   }
 
   private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
