@@ -7,10 +7,11 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Shares out a process's memory for segments. Its budget is as much again as the heap limit. A
- * segment is copied whole while the copies fit in three quarters of that, or while the machine has
- * memory to spare. The others share a cache of pages in the rest of the budget. Nothing is mapped,
- * because a mapping shows whatever happens to its file.
+ * Shares out a process's memory for segments. Its budget is half as much as the heap limit, which
+ * leaves a node a quarter of its machine for merges. A segment is copied whole while the copies fit
+ * in three quarters of that, or while the machine has memory to spare. The others share a cache of
+ * pages in the rest of the budget. Nothing is mapped, because a mapping shows whatever happens to
+ * its file.
  */
 final class SegmentMemory {
   /** A system property that sets the budget, which is then never exceeded for spare memory. */
@@ -25,8 +26,8 @@ final class SegmentMemory {
 
   private SegmentMemory() {}
 
-  private static long budget() {
-    return Long.getLong(BUDGET_MIB, HEAP_BYTES >> 20) << 20;
+  static long budget() {
+    return Long.getLong(BUDGET_MIB, (HEAP_BYTES / 2) >> 20) << 20;
   }
 
   /** Makes durable, and opens, a file that was found to have this checksum. */
