@@ -6,6 +6,8 @@ import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View.Shape;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Checks P4 wherever conditions stayed the same for over a minute. Uncached queries with and
@@ -14,6 +16,7 @@ import dev.hindsight.faults.history.View.Shape;
  */
 final class Plans {
   private static final long SETTLING_MICROS = 60_000_000;
+  private static final long SLICE_MICROS = 15_000_000;
   private static final int MIN_SAMPLES = 10;
 
   private Plans() {}
@@ -34,22 +37,43 @@ final class Plans {
     check(history, verdict, calmSince + SETTLING_MICROS, loadEnd);
   }
 
+  /** A plan that stays too long, or on one gateway, would hide in the median of the whole. */
   private static void check(History history, Verdict verdict, long from, long to) {
+    List<Read> reads = begun(history.reads(), from, to);
+    check(reads, verdict, from, to);
+    for (long start = from; start < to && to - from > SLICE_MICROS; start += SLICE_MICROS) {
+      long end = Math.min(to, start + SLICE_MICROS);
+      check(begun(reads, start, end), verdict, start, end);
+    }
+  }
+
+  private static List<Read> begun(List<Read> reads, long from, long to) {
+    return reads.stream()
+        .filter(read -> read.exchange().succeeded())
+        .filter(read -> read.exchange().start() >= from && read.exchange().start() < to)
+        .toList();
+  }
+
+  private static void check(List<Read> reads, Verdict verdict, long from, long to) {
+    String when = "from %d s to %d s".formatted(from / 1_000_000, to / 1_000_000);
+    compare(reads, verdict, when);
+    reads.stream()
+        .collect(Collectors.groupingBy(read -> read.exchange().gateway()))
+        .forEach((gateway, own) -> compare(own, verdict, when + " on gateway " + gateway));
+  }
+
+  private static void compare(List<Read> reads, Verdict verdict, String where) {
     for (Shape shape : Shape.values()) {
-      long[] chosen = latencies(history, shape, Mode.UNCACHED, from, to);
-      long[] baseline = latencies(history, shape, Mode.BASELINE, from, to);
+      long[] chosen = latencies(reads, shape, Mode.UNCACHED);
+      long[] baseline = latencies(reads, shape, Mode.BASELINE);
       if (Math.min(chosen.length, baseline.length) >= MIN_SAMPLES) {
         verdict.expect(
             Promise.PLANS,
             medianBound(chosen, -1) <= medianBound(baseline, 1),
             () ->
-                "%s from %d s to %d s: median %d µs, against the baseline's %d µs"
+                "%s %s: median %d µs, against the baseline's %d µs"
                     .formatted(
-                        shape,
-                        from / 1_000_000,
-                        to / 1_000_000,
-                        chosen[chosen.length / 2],
-                        baseline[baseline.length / 2]));
+                        shape, where, chosen[chosen.length / 2], baseline[baseline.length / 2]));
       }
     }
   }
@@ -59,11 +83,10 @@ final class Plans {
     return sorted[(int) (sorted.length / 2.0 + side * 1.5 * Math.sqrt(sorted.length))];
   }
 
-  private static long[] latencies(History history, Shape shape, Mode mode, long from, long to) {
-    return history.reads().stream()
+  private static long[] latencies(List<Read> reads, Shape shape, Mode mode) {
+    return reads.stream()
         .filter(read -> read.view().shape() == shape && read.mode() == mode)
         .map(Read::exchange)
-        .filter(query -> query.succeeded() && query.start() >= from && query.start() < to)
         .mapToLong(Exchange::micros)
         .sorted()
         .toArray();

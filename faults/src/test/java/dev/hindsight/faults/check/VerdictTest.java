@@ -351,10 +351,26 @@ class VerdictTest {
     assertBroken(Promise.PLANS);
   }
 
+  @Test
+  void aSlowPlanCannotHideBehindLaterQueriesOrAnotherGateway() {
+    write(1, ADD_ONE, refused(200));
+    comparePlansAt(61);
+    for (int sample = 0; sample < 500; sample++) {
+      for (Read.Mode mode : List.of(Read.Mode.BASELINE, Read.Mode.UNCACHED)) {
+        reads.add(new Read(View.SCAN, mode, quick(61, 1), "baseline", Digest.NONE));
+        reads.add(new Read(View.SCAN, mode, quick(100, 0), "baseline", Digest.NONE));
+      }
+    }
+    assertBroken(Promise.PLANS);
+  }
+
+  private static Exchange quick(int second, int gateway) {
+    return new Exchange(at(second), at(second) + 1000, gateway, 200, "", "", "", 1);
+  }
+
   private void comparePlansAt(int second) {
     for (int sample = 0; sample < 50; sample++) {
-      Exchange quick = new Exchange(at(second), at(second) + 1000, 0, 200, "", "", "", 1);
-      reads.add(new Read(View.SCAN, Read.Mode.BASELINE, quick, "baseline", Digest.NONE));
+      reads.add(new Read(View.SCAN, Read.Mode.BASELINE, quick(second, 0), "baseline", Digest.NONE));
       reads.add(new Read(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), "learned", Digest.NONE));
     }
   }
