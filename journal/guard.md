@@ -86,3 +86,10 @@ shapes that never read the paused store. They led to the stricter duel for narro
 
 Those first two runs missed other targets as well. In one, the whole machine stalled for 10 s for lack of memory, between two pauses, and
 31,000 queries went unanswered. In the other, a busy host had p99 at 65 ms before any pause, and it was over 40 ms in single seconds until 10 s after the last.
+
+## Old constants kept a misled plan for 74 s
+
+The fault checker turned a shape's constants, and one gateway kept its plan for 74 s. The sample of recent queries was aged
+by count. At three queries a second, 40% of it was still old after 30 s, and one old constant drawn first was a rout that renewed
+the lease for 44 s more. I had checked the lease's length against the minute, and not the age of the evidence. The sample
+now drops its oldest query first, and a duel uses only its last 12 s, or its last three queries.

@@ -245,10 +245,7 @@ final class Guard {
         ticket -= cell.study.lease.weight();
       }
       Selection selection = cell.selected();
-      List<Study.Recent> panel = cell.study.panel;
-      bouts.add(
-          new Trial.Bout(
-              cell, selection, selection.plan(), panel.get(random.nextInt(panel.size()))));
+      bouts.add(new Trial.Bout(cell, selection, selection.plan(), cell.study.latest().getFirst()));
     }
     return bouts;
   }

@@ -35,7 +35,7 @@ final class Intake {
     Map<Cell, Long> runs = new HashMap<>();
     observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
     runs.keySet().forEach(cell -> noticeChangedData(cell, nowNanos));
-    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L)));
+    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L), nowNanos));
     for (Cell cell : runs.keySet()) {
       Study study = cell.study;
       cell.rare =
@@ -54,7 +54,7 @@ final class Intake {
     metrics.put("hindsight_query_work_seconds_total", workMicros / 1e6);
   }
 
-  private void take(Observation seen, long recentRuns) {
+  private void take(Observation seen, long recentRuns, long nowNanos) {
     Cell cell = seen.cell();
     Study study = cell.study;
     Sample sample = seen.sample();
@@ -78,7 +78,7 @@ final class Intake {
     if (cell.shape.isReplayable) {
       // A copy that keeps nothing of its request alive.
       Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
-      study.offer(new Study.Recent(bare, plan, seen.micros()), runs.count(), recentRuns);
+      study.offer(new Study.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
     }
     if (seen.rescue() != null) {
       replanned++;

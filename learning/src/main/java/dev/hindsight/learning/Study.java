@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Study {
   static final int PANEL_SIZE = 12;
   private static final int PANEL_WINDOW_RUNS = 96;
+
+  /**
+   * A duel renews a lease for {@link Lease#TERM_NANOS}, so the two together must be under a minute.
+   */
+  private static final long LATEST_NANOS = 12_000_000_000L;
+
+  private static final int LEAST_LATEST = 3;
   private static final int MAX_BYTES_PER_PARAMETER = 256;
   private static final int MAX_OWN_CHANGES = 16;
   private static final int MAX_VERDICTS = 48;
@@ -26,7 +33,17 @@ final class Study {
   record Recent(Query query, String plan, double micros) {}
 
   ClassHistory history = new ClassHistory();
+
+  /** The oldest first. */
   final List<Recent> panel = new ArrayList<>();
+
+  private final ArrayDeque<Long> offeredNanos = new ArrayDeque<>(0);
+
+  /** About the runs in the last {@link #LATEST_NANOS}, as of the last offer. */
+  private double latestRuns;
+
+  private long lastOfferNanos;
+
   final Lease lease = new Lease();
 
   /** Why each plan that lost a trial lost it, by its id. */
@@ -63,19 +80,39 @@ final class Study {
   double lastSearchMicros;
 
   /** Keeps a fair sample of recent queries; this one stands for {@code runs} of them. */
-  void offer(Recent recent, long runs, long recentRuns) {
+  void offer(Recent recent, long runs, long recentRuns, long nowNanos) {
     Term[] parameters = recent.query().parameters();
     if (Arrays.stream(parameters).mapToLong(term -> term.bytes().length).sum()
         > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)) {
       return;
     }
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    long window = Math.min(queries, Math.max(PANEL_WINDOW_RUNS, recentRuns));
-    if (panel.size() < PANEL_SIZE) {
-      panel.add(recent);
-    } else if (random.nextLong(Math.max(1, window)) < runs * PANEL_SIZE) {
-      panel.set(random.nextInt(PANEL_SIZE), recent);
+    long idleNanos = panel.isEmpty() ? 0 : nowNanos - lastOfferNanos;
+    latestRuns = latestRuns * Math.exp(-(double) idleNanos / LATEST_NANOS) + (double) runs;
+    lastOfferNanos = nowNanos;
+    long window = Math.max(Math.min(PANEL_WINDOW_RUNS, (long) latestRuns), recentRuns);
+    if (panel.size() == PANEL_SIZE) {
+      if (ThreadLocalRandom.current().nextLong(Math.max(1, window)) >= runs * PANEL_SIZE) {
+        return;
+      }
+      panel.removeFirst();
+      offeredNanos.removeFirst();
     }
+    panel.add(recent);
+    offeredNanos.add(nowNanos);
+  }
+
+  void clearPanel() {
+    panel.clear();
+    offeredNanos.clear();
+  }
+
+  /** The panel's last few seconds, shuffled. Older constants must not keep a plan in use. */
+  List<Recent> latest() {
+    long fresh = offeredNanos.stream().filter(at -> lastOfferNanos - at <= LATEST_NANOS).count();
+    int from = Math.max(0, panel.size() - (int) Math.max(LEAST_LATEST, fresh));
+    List<Recent> copy = new ArrayList<>(panel.subList(from, panel.size()));
+    Collections.shuffle(copy);
+    return copy;
   }
 
   List<Recent> shuffledPanel() {

@@ -30,7 +30,7 @@ final class Trial {
   /** One query of a duel, and the class whose plans it sets against each other. */
   record Bout(Cell cell, Selection selection, PreparedPlan learned, Study.Recent recent) {
     static List<Bout> all(Cell cell, Selection selection, PreparedPlan learned) {
-      return cell.study.shuffledPanel().stream()
+      return cell.study.latest().stream()
           .map(recent -> new Bout(cell, selection, learned, recent))
           .toList();
     }
