@@ -65,3 +65,22 @@ ill, so it was removed. Work that rests by sleeping would not have that fault, a
 
 So a load still raises p99 on four cores. At 62,500 edges a second and 800 queries a second, two windows with a load had 43 and 29 ms,
 and three without had 12, 29 and 15.
+
+## Replicas killed on 4 GB machines
+
+With four shards and about 45 million edges on each machine, the kernel killed a quarter of the replicas in a load of 300 million,
+and halving the budget (c469924) did not stop it. The causes below come from reading the code; no memory profile was taken.
+
+- Every shard merged at once, each with its tables and a second copy of its rows. Large merges now take turns. Links do not:
+  their tables outlive the linking, so a turn would save little, and would hold up a commit.
+- Replaced copies, copies in spare memory and tables counted nowhere. Putting them in the budget would page every merge's
+  output for good, [as it once did](checked-reads.md). They count against a second limit, of one and a half budgets.
+- The C library may keep freed blocks of up to 32 MiB, so their pages are now given back first.
+
+We also blamed ZGC for filling its heap, but a node already had a soft limit. The load on those machines was not repeated with these changes.
+
+## A load lost to an election
+
+One load of 300 million edges failed after three minutes because no member led the ledger for the 6 s that a commit is offered.
+We suspect that the ledger's syncs waited behind the load's files, and did not prove it. A load now offers the same commit for a minute,
+as long as every offer so far certainly had no effect, and large files are synced as they grow. A test covers the first; the second's effect was not measured.

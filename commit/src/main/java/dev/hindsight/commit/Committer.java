@@ -27,7 +27,8 @@ import java.util.function.Consumer;
  * </pre>
  *
  * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
- * never to commit. So a write applies at most once.
+ * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
+ * nothing, and offers it the same commit again.
  */
 public final class Committer {
   private static final long PATIENCE_MILLIS = 3_000;
@@ -67,13 +68,14 @@ public final class Committer {
   /**
    * @param addition may add segments to the write, each time that it is split
    * @param patienceMillis for how long failed steps are tried again
-   * @param answerMillis how long a replica that is alive may take to stage it
+   * @param answerMillis how long a replica that is alive may take to stage it. Within that time the
+   *     ledger, too, gets the patience, counted from its first failure
    */
   CompletableFuture<Long> commit(
       Write write, Consumer<SplitWrite> addition, long patienceMillis, long answerMillis) {
-    long now = timers.nowMillis();
     Attempt attempt =
-        new Attempt(write, addition, now + patienceMillis, Math.max(ANSWER_MILLIS, answerMillis));
+        new Attempt(write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis));
+    long now = timers.nowMillis();
     Catalog known = ledger.latest();
     if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
       attempt.refresh();
@@ -113,14 +115,34 @@ public final class Committer {
     private final Consumer<SplitWrite> addition;
     private final long deadlineMillis;
     private final long answerMillis;
+    private final long patienceMillis;
+    private long lastOfferMillis;
     private boolean admitted;
     private int rounds;
 
-    Attempt(Write write, Consumer<SplitWrite> addition, long deadlineMillis, long answerMillis) {
+    Attempt(Write write, Consumer<SplitWrite> addition, long patienceMillis, long answerMillis) {
       this.answerMillis = answerMillis;
       this.write = write;
       this.addition = addition;
-      this.deadlineMillis = deadlineMillis;
+      this.patienceMillis = patienceMillis;
+      long now = timers.nowMillis();
+      deadlineMillis = now + patienceMillis;
+      // An offer needs time for its answer, so a small write gets no second one.
+      lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
+    }
+
+    /** Repeats a step later, if the ledger certainly did not take it and there is time. */
+    private boolean offersAgain(Throwable failure, Runnable step) {
+      if (HindsightException.of(failure).code() != ErrorCode.LEDGER_UNREACHABLE) {
+        return false;
+      }
+      long now = timers.nowMillis();
+      lastOfferMillis = Math.min(lastOfferMillis, now + patienceMillis);
+      if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
+        return false;
+      }
+      timers.after(LAST_BACK_OFF_MILLIS, step);
+      return true;
     }
 
     void refresh() {
@@ -129,7 +151,7 @@ public final class Committer {
               (catalog, failure) -> {
                 if (failure == null) {
                   begin(catalog, true);
-                } else {
+                } else if (!offersAgain(failure, this::refresh)) {
                   giveUp(failure);
                 }
               });
@@ -192,6 +214,9 @@ public final class Committer {
               (outcome, failure) -> {
                 if (failure == null) {
                   conclude(staging, outcome);
+                  return;
+                }
+                if (offersAgain(failure, () -> submit(staging, command))) {
                   return;
                 }
                 HindsightException cause = HindsightException.of(failure);

@@ -2,6 +2,9 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
@@ -14,12 +17,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The ledger's real state machine, without Raft. It answers at once, and remembers every commit.
  */
 final class MemoryLedger implements LedgerClient {
+  /** The ids of the commits that were offered while it had no leader. */
+  final List<WriteId> turnedAway = new CopyOnWriteArrayList<>();
+
+  /** So many more commits find no leader. */
+  final AtomicInteger leaderlessOffers = new AtomicInteger();
+
   private final LedgerState state;
   private final Map<Integer, List<Link>> chains = new HashMap<>();
   private CompletableFuture<Layout> nextLayout = new CompletableFuture<>();
@@ -45,6 +56,11 @@ final class MemoryLedger implements LedgerClient {
 
   @Override
   public synchronized CompletableFuture<Outcome> submit(Command command) {
+    if (command instanceof Command.Commit commit && leaderlessOffers.getAndDecrement() > 0) {
+      turnedAway.add(commit.record().id());
+      return CompletableFuture.failedFuture(
+          new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "nobody leads the ledger"));
+    }
     Outcome outcome = state.execute(command);
     if (command instanceof Command.Commit commit && outcome instanceof Outcome.Committed done) {
       for (int i = 0; i < done.previous().size(); i++) {

@@ -22,6 +22,7 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,39 @@ class WritesTest {
             List.of(LEFT), quads(RIGHT, 0, 15), both(quads(LEFT, 5, 8), quads(RIGHT, 10, 15))));
 
     assertContent(both(quads(LEFT, 5, 8), quads(RIGHT, 10, 20)));
+  }
+
+  private BulkLoad loadOf(List<Quad> quads) {
+    BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
+    try (BulkLoad.Feed feed = load.inserter()) {
+      quads.forEach(feed::add);
+    }
+    return load;
+  }
+
+  @Test
+  void aLoadOutwaitsALedgerWithoutALeaderUnderOneId() {
+    cluster.ledger.leaderlessOffers.set(3);
+
+    loadOf(quads(RIGHT, 0, 50)).commit().join();
+
+    assertEquals(1, cluster.ledger.chain(2).size());
+    assertEquals(
+        Collections.nCopies(3, cluster.ledger.chain(2).getFirst().id()), cluster.ledger.turnedAway);
+    assertContent(quads(RIGHT, 0, 50));
+  }
+
+  @Test
+  void aSmallWriteOrALoadNearItsDeadlineIsNotOfferedAgain() {
+    cluster.ledger.leaderlessOffers.set(2);
+    BulkLoad load = loadOf(quads(RIGHT, 0, 50));
+
+    assertEquals(ErrorCode.WRITE_NOT_APPLIED, failureOf(insert(quads(RIGHT, 0, 1))));
+    assertEquals(
+        ErrorCode.WRITE_NOT_APPLIED,
+        assertThrows(HindsightException.class, () -> Fiber.await(load.commit("", 10_000))).code());
+    assertEquals(2, cluster.ledger.turnedAway.size());
+    assertContent(List.of());
   }
 
   @Test

@@ -36,7 +36,7 @@ record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implemen
     }
     Arena arena = Arena.ofShared();
     CopiedFile copy =
-        new CopiedFile(NativeMemory.allocate(bytes, arena), arena, new AtomicLong(reserved));
+        new CopiedFile(SegmentMemory.allocate(bytes, arena), arena, new AtomicLong(reserved));
     boolean filled = false;
     try {
       filled = copy.fill(path, channel, checksum, room);

@@ -166,10 +166,18 @@ final class Maintenance {
       free--;
     }
     List<Segment> candidates = segments.subList(free, segments.size());
+    if (merges.stream().anyMatch(LargeMerges::isLarge)) {
+      // A second one would only wait, in a place that small merges need.
+      candidates = LargeMerges.smallEnd(candidates);
+    }
     List<Segment> inputs = candidates.subList(MergePolicy.start(candidates), candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);
-      start(() -> merge(inputs, _ -> true));
+      Work merge = () -> merge(inputs, _ -> true);
+      start(
+          LargeMerges.isLarge(inputs)
+              ? () -> LargeMerges.inTurn(merge, this::checkInService)
+              : merge);
     }
   }
 

@@ -36,7 +36,14 @@ final class NativeMemory {
       throw new OutOfMemoryError("no room for " + bytes + " bytes outside the heap");
     }
     call(MADVISE, start, inHugePages, MADV_HUGEPAGE);
-    return start.reinterpret(bytes, arena, memory -> call(FREE, memory));
+    return start.reinterpret(
+        bytes,
+        arena,
+        memory -> {
+          // The C library would keep blocks of up to 32 MiB for itself.
+          call(MADVISE, memory, inHugePages, MADV_DONTNEED);
+          call(FREE, memory);
+        });
   }
 
   /** Frees the room that whole pages take. They can still be read, and written again. */

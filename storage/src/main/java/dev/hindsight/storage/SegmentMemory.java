@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,17 +13,23 @@ import java.util.concurrent.atomic.AtomicLong;
  * in three quarters of that, or while the machine has memory to spare. The others share a cache of
  * pages in the rest of the budget. Nothing is mapped, because a mapping shows whatever happens to
  * its file.
+ *
+ * <p>Copies that merges have replaced, copies in spare memory and {@link Tables} are outside the
+ * budget, but are held all the same. Where all that is held would pass one and a half budgets, a
+ * large segment is copied only into spare memory, and the cache shrinks to a quarter of the budget.
  */
 final class SegmentMemory {
   /** A system property that sets the budget, which is then never exceeded for spare memory. */
   static final String BUDGET_MIB = "hindsight.segmentMemoryMib";
 
+  private static final long SMALL_SEGMENT_BYTES = 4 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final AtomicLong COPIED_BYTES = new AtomicLong();
+  private static final AtomicLong HELD_BYTES = new AtomicLong();
   private static final PageCache PAGES =
       new PageCache(
           NativeMemory.allocate(Math.max(HEAP_BYTES, budget()), Arena.global()),
-          bytes -> bytes + COPIED_BYTES.get() <= budget());
+          bytes -> bytes <= roomForPages());
 
   private SegmentMemory() {}
 
@@ -52,11 +59,28 @@ final class SegmentMemory {
   }
 
   private static synchronized boolean reserve(long bytes) {
-    if (COPIED_BYTES.get() + bytes > budget() / 4 * 3) {
+    if (COPIED_BYTES.get() + bytes > budget() / 4 * 3
+        || (bytes > SMALL_SEGMENT_BYTES && bytes > headroom())) {
       return false;
     }
-    PAGES.shrinkTo(budget() - COPIED_BYTES.addAndGet(bytes));
+    COPIED_BYTES.addAndGet(bytes);
     return true;
+  }
+
+  /** Memory for a copy or a table, which counts as held until the arena is closed. */
+  static MemorySegment allocate(long bytes, Arena arena) {
+    MemorySegment memory = NativeMemory.allocate(bytes, arena);
+    HELD_BYTES.addAndGet(bytes);
+    PAGES.shrinkTo(roomForPages());
+    return memory.reinterpret(arena, _ -> HELD_BYTES.addAndGet(-bytes));
+  }
+
+  private static long headroom() {
+    return budget() / 2 * 3 - HELD_BYTES.get();
+  }
+
+  private static long roomForPages() {
+    return Math.min(budget() - COPIED_BYTES.get(), Math.max(budget() / 4, headroom()));
   }
 
   static void unreserve(long bytes) {

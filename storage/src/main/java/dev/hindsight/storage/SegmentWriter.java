@@ -26,7 +26,7 @@ final class SegmentWriter {
 
   private SegmentWriter() {}
 
-  /** Writes a new file in a folder, without syncing it. A failure leaves no file. */
+  /** Writes a new file in a folder, without syncing its end. A failure leaves no file. */
   static Path write(Path directory, Content content) throws IOException {
     Outline outline = content.outline();
     Path path = Segment.newPath(directory);

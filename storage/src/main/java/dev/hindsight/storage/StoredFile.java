@@ -29,6 +29,9 @@ final class StoredFile {
 
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** On many file systems a sync of any file, such as a log, waits for all unwritten data. */
+  private static final long MOST_UNSYNCED_BYTES = 64 << 20;
+
   private StoredFile() {}
 
   /** Reads a whole file, and returns its checksum if the file is sound. */
@@ -93,6 +96,7 @@ final class StoredFile {
     private final CRC32C checksum = new CRC32C();
     private final Encoder buffer = new Encoder(BUFFER_BYTES);
     private long drained;
+    private long synced;
 
     Output(Path path, int marker) throws IOException {
       file = new FileOutputStream(path.toFile());
@@ -121,6 +125,10 @@ final class StoredFile {
       file.write(buffer.array(), 0, buffer.size());
       drained += buffer.size();
       buffer.clear();
+      if (drained - synced >= MOST_UNSYNCED_BYTES) {
+        file.getFD().sync();
+        synced = drained;
+      }
     }
 
     @Override

@@ -48,7 +48,7 @@ final class Tables implements AutoCloseable {
       arena = Arena.ofShared();
     }
     return new Ints(
-        length, null, NativeMemory.allocate((long) Integer.BYTES * length, arena).fill((byte) 0));
+        length, null, SegmentMemory.allocate((long) Integer.BYTES * length, arena).fill((byte) 0));
   }
 
   @Override

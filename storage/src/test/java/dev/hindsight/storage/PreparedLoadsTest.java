@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class PreparedLoadsTest {
@@ -97,6 +98,42 @@ class PreparedLoadsTest {
         assertEquals(all, Quads.all(store, 3));
       }
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aLargeMergeWaitsItsTurnWhileWritesGoOnAndTheShardCanClose() throws IOException {
+    Path folder = scratch.resolve("shard");
+    int half = LargeMerges.LEAST_TERMS / 2;
+    int turns = LargeMerges.TURNS.drainPermits();
+    try (ShardStore store = ShardStore.open(folder)) {
+      for (int load = 0; load < 2; load++) {
+        List<Quad> quads =
+            IntStream.range(half * load, half * load + half)
+                .mapToObj(PreparedLoadsTest::withOwnTerm)
+                .toList();
+        store.apply(
+            load + 1,
+            Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files()));
+      }
+      store.flush();
+      while (!LargeMerges.TURNS.hasQueuedThreads()) {
+        store.scrub();
+      }
+      store.apply(3, Quads.inserting(List.of(withOwnTerm(-1))));
+      store.flush();
+    } finally {
+      LargeMerges.TURNS.release(turns);
+    }
+    assertEquals(4, Quads.files(folder).size(), "three segments and the manifest");
+
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.scrub();
+      store.awaitIdle();
+      assertEquals(2 * half + 1, Quads.all(store, 3).size());
+    }
+    assertEquals(2, Quads.files(folder).size());
+    assertEquals(turns, LargeMerges.TURNS.availablePermits());
   }
 
   private static Quad withOwnTerm(int number) {
