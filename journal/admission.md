@@ -120,6 +120,18 @@ paused, and refusing in the router would lose the fairness between clients. Inst
 replies have all been late for 100 ms moves to a lane for that store. Late is relative to the other shards, so a
 cluster that is overloaded everywhere still sheds at the door, where it is cheapest.
 
+## Late refusals after a start
+
+In a new cluster's first seconds, some refusals took 3 to 4.4 s. We blamed class loading, but a probe in `Turns` found no
+step over 0.2 s and a ready queue of 120 cold fibers, 1.4 s long. The lane's timer stood in that queue on purpose, to
+measure it, and also ended the waits; then the refused fiber stood in it again. Now a plain timer ends the waits, and a
+fiber that waits for a lane wakes ahead of the queue. By the code, a cold scan also counts as long too early, and its 2 ms
+slice is less than a tenth of a slow turn. So long fibers get a third of a loop for its first 10,000 short steps.
+
+Fault seed 1004 for 15 s, four nodes on four cores of a busy machine, one run each: the slowest refusal of a query fell
+from 3.1 to 1.3 s, and the slowest scan from 10.0 to 6.0 s. The two changes were not measured apart. On two cores, shared
+with the driver, the same load still breaks both the deadline and the limit on refusals.
+
 ## Wrong guesses
 
 - That a late loop always means overload. Narrowing refused 64 closed-loop clients on a gateway that was merely

@@ -34,6 +34,7 @@ public final class Fiber extends Continuation {
   private final EventExecutor loop;
 
   private boolean isLong;
+  private boolean isPrompt;
   private long wokenNanos;
   private long usedNanos;
 
@@ -64,6 +65,20 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber && Turns.of(fiber.loop).isSpent()) {
       Turns.of(fiber.loop).addReady(fiber::step);
       Continuation.yield(SCOPE);
+    }
+  }
+
+  /** Runs code that waits and does little else, so that it wakes ahead of the ready fibers. */
+  public static void promptly(Runnable wait) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.isPrompt = true;
+      try {
+        wait.run();
+      } finally {
+        fiber.isPrompt = false;
+      }
+    } else {
+      wait.run();
     }
   }
 
@@ -166,7 +181,7 @@ public final class Fiber extends Continuation {
     Turns turns = Turns.of(loop);
     if (isLong) {
       turns.add(this::step);
-    } else if (usedNanos > 0 && turns.isSpent()) {
+    } else if (usedNanos > 0 && !isPrompt && turns.isSpent()) {
       turns.addReady(this::step);
     } else {
       step();

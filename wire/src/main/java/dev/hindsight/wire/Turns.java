@@ -24,6 +24,15 @@ final class Turns {
   private static final int REST_PER_WORK = 9;
   private static final long TURN_NANOS = 4_000_000;
 
+  /**
+   * Until short fibers have taken so many steps, the code is not yet compiled: modest work counts
+   * as long, and a turn takes many slices' time. Long fibers then get a third of the loop.
+   */
+  private static final int COLD_STEPS = 10_000;
+
+  private static final int COLD_REST_PER_WORK = 2;
+  private static final long COLD_MOST_SLICE_NANOS = 20_000_000;
+
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
   private static final long GAP_NANOS = 200_000;
 
@@ -46,6 +55,7 @@ final class Turns {
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
 
   private long shortRanNanos = System.nanoTime() - STILL_NANOS;
+  private long shortSteps;
   private long sliceEndNanos;
   private long restNanos;
   private long sliceNanos = LEAST_SLICE_NANOS;
@@ -66,6 +76,7 @@ final class Turns {
 
   void ran(long fromNanos, long untilNanos, boolean isLong) {
     shortRanNanos = isLong ? shortRanNanos : untilNanos;
+    shortSteps += isLong ? 0 : 1;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + untilNanos - fromNanos;
     ranUntilNanos = untilNanos;
   }
@@ -152,16 +163,21 @@ final class Turns {
       lookAfter(restNanos - restedNanos);
       return;
     }
+    boolean cold = shortSteps < COLD_STEPS;
+    int restPerWork = cold ? COLD_REST_PER_WORK : REST_PER_WORK;
     // A busy loop's turns are few, so the slice grows to keep the long fibers' share.
     sliceNanos =
-        Math.clamp((restedNanos - restNanos) / REST_PER_WORK, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
+        Math.clamp(
+            (restedNanos - restNanos) / restPerWork,
+            LEAST_SLICE_NANOS,
+            cold ? COLD_MOST_SLICE_NANOS : MOST_SLICE_NANOS);
     try {
       do {
         waiting.remove().run();
       } while (!waiting.isEmpty() && System.nanoTime() - now < sliceNanos);
     } finally {
       sliceEndNanos = System.nanoTime();
-      restNanos = Math.min(REST_PER_WORK * (sliceEndNanos - now), MOST_REST_NANOS);
+      restNanos = Math.min(restPerWork * (sliceEndNanos - now), MOST_REST_NANOS);
       due = !waiting.isEmpty();
       if (due) {
         lookAfter(0);

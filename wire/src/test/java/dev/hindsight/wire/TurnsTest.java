@@ -9,11 +9,29 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
   @Test
   void aCrowdOfFibersThatWakeTogetherLetsTheLoopTurn() {
+    assertOvertakesACrowd((loop, mark) -> loop.schedule(mark, 0, TimeUnit.NANOSECONDS));
+  }
+
+  @Test
+  void aPromptFiberWakesAheadOfTheCrowd() {
+    assertOvertakesACrowd(
+        (loop, mark) ->
+            Fiber.start(
+                loop,
+                () -> {
+                  Fiber.promptly(Fiber::pass);
+                  mark.run();
+                  return mark;
+                }));
+  }
+
+  private static void assertOvertakesACrowd(BiConsumer<EventExecutor, Runnable> timer) {
     EventLoopGroup loops = Loops.create("turns", 1);
     try {
       EventExecutor loop = loops.next();
@@ -36,7 +54,7 @@ class TurnsTest {
       loop.execute(
           () -> {
             signal.complete(true);
-            loop.schedule(() -> order.add(0), 0, TimeUnit.NANOSECONDS);
+            timer.accept(loop, () -> order.add(0));
           });
       crowd.forEach(CompletableFuture::join);
 

@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A gateway's lanes. */
@@ -95,6 +96,11 @@ public final class Admission {
               task.run();
               return task;
             });
+      }
+
+      @Override
+      public void promptlyAfter(long nanos, Runnable task) {
+        loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
       }
     };
   }

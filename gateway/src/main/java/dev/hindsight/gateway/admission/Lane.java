@@ -39,6 +39,7 @@ public final class Lane {
   private static final long NARROWED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int LEAST_ROOM = 8;
   private static final int REFUSALS_PER_SERVED = 10;
@@ -57,7 +58,11 @@ public final class Lane {
   public interface Clock {
     long nanos();
 
+    /** Runs a task as late as the running requests are. */
     void after(long nanos, Runnable task);
+
+    /** Runs a task ahead of the running requests. */
+    void promptlyAfter(long nanos, Runnable task);
   }
 
   /**
@@ -113,6 +118,7 @@ public final class Lane {
   private long sheddingUntilNanos;
 
   private boolean watched;
+  private boolean expiring;
   private long onTimeNanos;
   private long refusalsFreeNanos;
 
@@ -159,6 +165,10 @@ public final class Lane {
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
     waiting++;
     startWatching(now);
+    if (!expiring && size.slowWidth() > 0) {
+      expiring = true;
+      expireSoon();
+    }
     return ticket;
   }
 
@@ -230,24 +240,19 @@ public final class Lane {
     clock.after(
         WATCH_NANOS,
         () -> {
-          review(now + WATCH_NANOS).forEach(stale -> stale.admitted.completeExceptionally(refusal));
+          review(now + WATCH_NANOS);
           admitWaiting();
         });
   }
 
-  /** Fits the width to the timer's lateness, and takes out those who have waited too long. */
-  private synchronized List<Ticket> review(long dueNanos) {
+  /** Fits the width to the timer's lateness. */
+  private synchronized void review(long dueNanos) {
     long now = clock.nanos();
     onTimeNanos = now - dueNanos > LATE_NANOS ? onTimeNanos : now;
     width =
         now - onTimeNanos > 2 * NARROWED_NANOS && pace.total() > COLD_REQUESTS
             ? Math.clamp((long) (pace.perNano() * NARROWED_NANOS), LEAST_WIDTH, size.width())
             : Math.min(size.width(), width + 1);
-    List<Ticket> stale =
-        queues.values().stream()
-            .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
-            .toList();
-    stale.forEach(this::release);
     watched =
         waiting > 0
             || (running.size() >= LEAST_WIDTH && now - running.getLast().sinceNanos < SLOW_NANOS);
@@ -255,6 +260,25 @@ public final class Lane {
       watch(now);
     } else {
       width = size.width();
+    }
+  }
+
+  private void expireSoon() {
+    clock.promptlyAfter(
+        EXPIRY_NANOS,
+        () -> takeStale().forEach(stale -> stale.admitted.completeExceptionally(refusal)));
+  }
+
+  private synchronized List<Ticket> takeStale() {
+    long now = clock.nanos();
+    List<Ticket> stale =
+        queues.values().stream()
+            .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
+            .toList();
+    stale.forEach(this::release);
+    expiring = waiting > 0;
+    if (expiring) {
+      expireSoon();
     }
     return stale;
   }

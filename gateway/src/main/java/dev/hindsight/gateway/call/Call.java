@@ -151,7 +151,7 @@ public final class Call implements AutoCloseable {
       if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
         long holdNanos = Math.max(BETWEEN_REFUSALS_NANOS - sinceNanos, lane.spaceRefusal());
         if (holdNanos > 0) {
-          Fiber.sleepNanos(holdNanos);
+          Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
         }
       }
       throw refusal;
@@ -203,7 +203,11 @@ public final class Call implements AutoCloseable {
     light = false;
     leaveLane();
     ticket = ticketFor(lane);
-    return awaitTurn(ticket);
+    boolean waited = awaitTurn(ticket);
+    if (waited) {
+      Fiber.queueUp();
+    }
+    return waited;
   }
 
   private boolean awaitTurn(Lane.Ticket place) {
@@ -211,7 +215,8 @@ public final class Call implements AutoCloseable {
       return false;
     }
     waiting = true;
-    exchange.await(place.admitted());
+    // A refusal must not wait behind the work that caused it.
+    Fiber.promptly(() -> exchange.await(place.admitted()));
     waiting = false;
     return true;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ class LaneTest implements Lane.Clock {
   private final List<Served> served = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private long now;
+  private long lateNanos;
   private long serverFreeNanos;
   private long costNanos = SECOND / CAPACITY;
 
@@ -45,6 +47,11 @@ class LaneTest implements Lane.Clock {
 
   @Override
   public void after(long nanos, Runnable task) {
+    promptlyAfter(nanos + lateNanos, task);
+  }
+
+  @Override
+  public void promptlyAfter(long nanos, Runnable task) {
     events.add(new Event(now + nanos, task));
   }
 
@@ -92,6 +99,19 @@ class LaneTest implements Lane.Clock {
                     && each.arrivalNanos() < toSecond * SECOND)
         .mapToLong(Served::latencyNanos)
         .summaryStatistics();
+  }
+
+  @Test
+  void aWaitEndsOnTimeHoweverFarBehindTheLoopIs() {
+    lateNanos = 2 * SECOND;
+    for (int i = 0; i < 96; i++) {
+      lane.enter("a");
+    }
+    CompletableFuture<Long> refusedNanos =
+        lane.enter("a").admitted().handle((ticket, _) -> ticket == null ? now : -1);
+    run();
+
+    assertEquals(SECOND, refusedNanos.join(), 100.0 * MILLI);
   }
 
   @Test
@@ -147,6 +167,11 @@ class LaneTest implements Lane.Clock {
               @Override
               public void after(long nanos, Runnable task) {
                 LaneTest.this.after(nanos + 40 * MILLI, task);
+              }
+
+              @Override
+              public void promptlyAfter(long nanos, Runnable task) {
+                LaneTest.this.after(nanos, task);
               }
             });
     int[] open = {0};
