@@ -1,6 +1,7 @@
 # From one machine to many
 
-[docs/scale.md](../docs/scale.md) has the figures and the machines.
+[docs/scale.md](../docs/scale.md) has the figures and the machines. The first runs (a2df657), with no cells and 300 million edges, gave a goodput of 800 queries a second on
+48 machines. On 118 they peaked at 9,860 with no goodput, and cutting off a zone failed 0.6% of queries.
 
 ## Relays
 
@@ -48,7 +49,7 @@ a soft limit of half the heap, the fullest had 1.0 GB available.
 After the load, 15% of queries failed on the largest store for minutes. A thread dump showed its timeline's lock held. A merge links its output
 outside the lock, then links under it whatever came meanwhile, which is normally a few small deltas. On one core the first part took so long
 that a whole load could arrive; that this is what happened is our reading of the code. The swap now goes round again until no segment has come. The next cluster
-answered normally, but it also had that store in four shards, and no test forces the race.
+answered normally, but it also had that store in four shards. The swap has since been rewritten to link nothing of a load under the lock.
 
 ## Smaller things
 
@@ -67,7 +68,7 @@ answered normally, but it also had that store in four shards, and no test forces
 
 **Problem.** On the real machines the tunnel and the kernel took over half of each core, so packets seemed to be the cost to cut.
 
-No machines could be had for this part, so it was counted on one: 20 processes over loopback with TLS (3 gateways, 3 members, a relay, a planner,
+It was first counted on one machine: 20 processes over loopback with TLS (3 gateways, 3 members, a relay, a planner,
 12 replicas), 3 million edges, 750 queries a second, writes at 5%. Counts are the sockets' own, both ways, over 10 s. The processes ran at idle
 priority on a full machine, and that bunches messages too: **the two rows with no gap differ by 7%, and their latencies mean little.** There is no 3 ms round trip
 here either. A query made 6.6 requests to replicas, in 3.2 rounds.
@@ -94,6 +95,44 @@ little to share: 1 ms saved 4 to 5%, and 2 ms saved 15 to 18%. Each of a query's
 layout that already had four shards a node. With a node for each copy nothing is shared, which by arithmetic is 13.2 packets for the 6.6 requests; in cells it was 7.3.
 Rounds set the floor, at 6.4. The price is that each write goes to every cell: at 16 cells we estimate 2.4 packets a query, and each cell must load and merge all
 the data. So they are an option, not the default. Putting the busiest stores on every gateway was dropped on the same arithmetic: 140 copies would cost 10 packets a query in writes.
+
+### Cells on real machines
+
+Two clusters of 41 machines ran side by side on 50fa735, with 30 million edges: 18 gateways, 17 replica nodes, 3 members, 2 relays and a planner. One run of 20 s each, after a minute or more of traffic.
+
+| | Spread | 3 cells |
+|---|---|---|
+| Peak, queries a second | 7,590 | 7,880 |
+| p50 and p99 at 2,000 a second, ms | 13.9, 42.0 | 12.1, 33.3 |
+| A gateway's data packets to other nodes for each query, at the peak | 5.0 | 4.7 |
+| The same at 2,000 a second | 7.3 | 6.9 |
+
+**Cells saved far fewer packets than we guessed**, since 17 nodes already hold four shards each. The better p99 may only come from keeping shards off the members and relays.
+Their use is that every busy shard has a copy in each cell.
+
+In cells at 2,000 a second, each query had these data packets, and bare acknowledgements, from each sender:
+
+| Gateway to client | Gateway to replicas | Replicas to gateway | Gateway and relay | Relay and members | Among members | Replicas and members | Guard and statistics |
+|---|---|---|---|---|---|---|---|
+| 1.2, 0.0 | 5.9, 1.0 | 5.7, 0.3 | 2.0, 0.1 | 2.7, 0.0 | 0.5, 0.1 | 0.2, 0.1 | 0.05, 0.05 |
+
+**We had counted the wrong packets.** The sockets of a gateway sent 8 for each query at the peak, but its machine sent 41 TCP segments, and a replica's 24 against 4.5. The tunnel seems to cut
+what it carries into small segments again, so bytes may matter as much as messages. Smaller keys and replies were not tried.
+
+### On 211 machines
+
+A query cost 6.7 ms of machine time at the peak, against 3.9 on 41. The data was ten times larger, each write went to 12 copies or more instead of 3, and a cell had 8 replica nodes instead of 6;
+we did not separate these. Java's share of a gateway's busy time fell from 40% to 32%. The members were two thirds busy at only 3,000 queries a second: six relays each run rounds
+back to back, and the pace of 150 µs for each reader was chosen on one machine. A slower pace is the first thing that we would try.
+
+Before `rebalance`, the node with the busiest store was full, the median replica had 53%, and the peak was 17,700. With three more copies in each cell it was 23,500. The processes were
+also four minutes warmer.
+
+## The kernel killed replicas during a load
+
+Loading 300 million edges onto 4 GB machines with four shards each, 26 of 96 replicas were killed for lack of memory, with 1 GB of heap and 2.8 GB beside it. The heap limit was half of the machine,
+and the segments' budget the other half. We halved that budget (c469924) and split two more stores, and **24 were killed again**, at the same size. By the code, the rest is every shard linking and merging at once, with tables
+outside any budget, and merged segments that stay for a minute. The loads that lost a majority failed as not applied, the replicas recovered once they were started again, and no answer was wrong afterwards.
 
 ## Commit records through relays
 
