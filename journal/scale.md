@@ -133,6 +133,7 @@ also four minutes warmer.
 Loading 300 million edges onto 4 GB machines with four shards each, 26 of 96 replicas were killed for lack of memory, with 1 GB of heap and 2.8 GB beside it. The heap limit was half of the machine,
 and the segments' budget the other half. We halved that budget (c469924) and split two more stores, and **24 were killed again**, at the same size. By the code, the rest is every shard linking and merging at once, with tables
 outside any budget, and merged segments that stay for a minute. The loads that lost a majority failed as not applied, the replicas recovered once they were started again, and no answer was wrong afterwards.
+With [merges bounded](prepared-loads.md) (48dd9d5), the same load on the same layout killed none. Its five drivers started up to a minute apart that time, which eased it somewhat.
 
 ## Commit records through relays
 
@@ -146,6 +147,10 @@ outside any budget, and merged segments that stay for a minute. The loads that l
 | Through relays, every 8 ms | 5,777 | 0.95 | 0.83 | 12.7 |
 
 The other members had 2,200 to 4,000, for reads and Raft. The second way stays, because relays can be added and leaders cannot. The first is still what a cluster without relays does.
+
+On 211 machines the leader was still 97% busy at 1,200 writes a second, and there is no run without this to compare. **It may have made one thing worse.** When the leader was paused at 500 writes a second,
+the members' cores filled and elections recurred for over 20 s; on 118 machines at half that rate, before this change, the same pause failed no query. Every waiting record is offered to member after member,
+now by both its gateway and its relay. That this is the load is our reading of the code. One offer for all waiting records, until a leader is known, is what we would try.
 
 ## Rebalancing from history
 
