@@ -41,6 +41,10 @@ Medians in ms, with the planners' traffic delayed by 20 to 30 s (seed 1002, 19 p
 | Chosen plan | 14.8 | 5.2 | 5.3 | 4.9 |
 | `planner=baseline` | 5.3 | 3.9 | 4.3 | 5.0 |
 
+The first form of the check compared medians over the whole settled window and over all gateways. In seed 2021 it passed,
+while the history showed one gateway on a misled plan for 74 s, at 11.3 ms against 3.5. It now also judges each gateway,
+and each 15 s. On the recorded histories that fails seed 2021, and passes three runs of seed 1002.
+
 A proxy cannot drop single samples without parsing them, and gateways send again what a reset connection lost. So
 "90% lost" is two things: nine packets in ten reset their connection, and the planners' files are cut to a tenth.
 
@@ -54,6 +58,10 @@ Each was a patch of one line to a scratch copy of the server. All ran with `--se
 | Dropped store: an unreachable shard gives an empty page | `store-down` | 185 of 2,488 answers wrong, 13 updates not serializable, 8 acknowledged updates without effect |
 | Skipped fsync in the staging log | `power-cut` | No recovery from the first episode: every replica waited for committed batches that none held |
 | No incarnation check in the ledger | `late-commit` | No recovery from the first episode: a late commit named a batch that every voter had lost |
+
+All four were planted again in 9049985, and caught in the first episode. The dropped store also spoiled backups. A fifth,
+a guard that always renews, with the search stopped once a plan was learned, broke Plans under `misleading`: 5.4 ms against
+2.6, for the shape asked once a second too.
 
 Both losses of data showed as a store that refuses queries, not as wrong answers, since the links
 between commits keep a replica from skipping one.
@@ -69,33 +77,53 @@ was usually none. The fault now begins 100 such writes on that gateway first.
 | In three runs a restarted gateway hung for good, with the replicas in its process | Two threads initialised Jena's classes in opposite orders. Only a start under load shows it. | Jena is loaded on one thread before the gateway listens. |
 | `cluster split` failed one to three queries | They gave up after three tries in 150 ms, while the new shards opened. | They wait for a copy that is getting ready. |
 | In a partition, a write was answered 5.5 s after its deadline | The gateway waited out the ledger's retries, and then those of the abort. | It waits 3 s past the deadline, then says that the outcome is unknown. |
+| On a cold or flooded gateway, new connections got no answer for 20 s while old ones took 2 s (seeds 1001, 1002) | It accepted one connection in a turn of its loop; see below. | 4d41334 |
+| In a flood, 47 queries ran into their deadline, and for 6 s none was refused (1002) | Requests that were slow for want of CPU counted as stuck, and made way for more. | aba35cc |
+| 429s after 3 to 6 s (1001, 1002) | A query that had run for seconds was moved to a congested store's queue, and refused there. | 7cc3ac5 |
 | Wrong answers for about a second after `rot`, in two runs | Segments were mapped, and reads check nothing until the scrub sees the file change. | Segments are private, checked copies. |
 
 For the last, a checksum on each read was not built: a cached probe takes about 100 ns and touches
 several blocks. On 6 million edges, with both builds running at once on a busy machine, cold probes
 took 916 to 1,256 ns mapped and 899 to 1,213 ns copied. The price is memory that the kernel cannot
-reclaim, so copies have a budget, and the hole remains for segments past it.
+reclaim, so copies have a budget. Segments past it are now read through checked pages.
 
-## The runs
+## The test that was weakened
 
-The first 26 runs with a verdict had 103 fault minutes, on commits from 0580493 to just after 1e508cd. Ten failed.
+After seeds 1 and 2 broke Prompt on a cold cluster, the checker's nodes were given `-XX:TieredStopAtLevel=1`, to save CPU.
+That weakened it: compiling is what makes a cold gateway slow, and users' nodes do compile. With the option gone, the very
+first run (1001) broke Prompt 455 times.
 
-| Seeds | Check | Cause | Same seed on 93cdde7 |
+Seeds 601 and 803 had shown the same signature, latencies in two groups, and 248cb40 had "fixed" it by raising Netty's
+`maxMessagesPerRead`. They then passed, on a less busy machine. But with epoll, Netty ends its accept loop when the last read
+was not of the size attempted, and for an accept those are a file descriptor and 1. With 40 connections waiting it took one
+in each of 40 turns; with `respectMaybeMoreData(false)`, all in one. A repeat that passes does not prove a fix.
+
+The fix to `cluster replace` for mounted disks (c4f73b1) is sound, but its fault had three gaps. It hit only voters. The
+disks had no `lost+found`, so that branch never ran. And a node that `replace` started had no libfaketime, so later clock
+jumps on it did nothing. All three are closed.
+
+## Seeds that once failed
+
+| Seeds | Check | Cause | Repeated unchanged |
 |---|---|---|---|
-| 1, 2, 4 | Explicit | The checker read `code`, not `outcome` | 1 and 2 pass; 4 not repeated |
-| 1, 2 | Prompt | Seven writes took 15 to 18 s on a cold cluster; perhaps the accept queue, below | Pass, though nodes now run without C2 |
-| 6 | Prompt, Available, Recovers | Jena's class initialisation | Not repeated |
-| 200, 203 | Available | Queries during `cluster split` | Not repeated |
-| 201 | Recovers | `cluster replace` could not rename a mount point. The fault was first changed to avoid it; now the files are moved, and the fault is back. | Passes |
-| 202, 204 | Exact | Damage to mapped segments | Not repeated |
-| 601 | Prompt | A write waited out the ledger's retries | That episode passes; an earlier one fails |
+| 1, 2, 4 | Explicit | The checker read `code`, not `outcome` | 1 and 2 pass on 93cdde7, 4 on 73e8ace |
+| 1, 2, 601, 803 | Prompt | Cold starts; probably the accept loop | Pass on 93cdde7 or 1133d37, but without the optimising compiler |
+| 6 | Prompt, Available, Recovers | Jena's class initialisation | Passes on 73e8ace |
+| 200, 203 | Available | Queries during `cluster split` | Pass on aba35cc, and 200 on 73e8ace |
+| 201 | Recovers | `cluster replace` could not rename a mount point | Passes on 93cdde7 |
+| 202, 204 | Exact | Damage to mapped segments | Pass on aba35cc |
+| 601 | Prompt | A write waited out the ledger's retries | Passes on 1133d37 |
+| 1001, 1002 | Prompt, Quick, Available | The three causes above | 1001 passes on 7167195, 1002 on 73e8ace |
+| 1004 | Quick | A cold gateway's loop turns so seldom that its queue's timer is seconds late | **Fails again** on 73e8ace, which loads classes beforehand but compiles nothing |
 
-On 93cdde7, seeds 601 and 803 broke Prompt in their first seconds, at a load average near 90 on 16 cores. In 601
-the cold gateways logged no query over 5 s, while clients waited up to 14.6 s. Latencies were in two groups, about 1 s
-and about 10 s, and the slow ones ended roughly in order of arrival. That points to the accept queue: Netty takes 16
-connections in a turn of the loop, and a request's deadline and admission begin only once it is read. Since 248cb40 a
-turn takes all that wait. In the first 10 s of seed 601, the slowest query fell from 14.6 to 5.6 s and the slowest write
-from 19.9 to 11.8 s. That is one run, on a less busy machine, so it does not prove the fix.
+Repeats on aba35cc kept the nodes' old options. Those on 73e8ace did not.
+
+## Failures with relays
+
+One run of `LedgerLoad` with seven relays [had 1,566 failures](scale.md#relays), at a load average of 126, and kept no causes.
+With causes counted, the same 112 clients and seven relays were starved on two cores, at 1,500 commits and 8,000 snapshots
+a second. All 68,344 failures were commits, refused for a full queue or timed out, and commits do not pass through relays. No
+snapshot failed or was stale. So the first run was probably short of CPU too.
 
 ## Wrong guesses
 
@@ -103,3 +131,5 @@ from 19.9 to 11.8 s. That is one run, on a less busy machine, so it does not pro
   Now a kind of file is drawn first.
 - A failed write's fate was first read from its `code`. It is in `outcome`, so deadlines were wrongly
   reported as unexplained.
+- Seven clusters at once were expected to fit in 125 GB, going by resident sizes. ZGC commits about twice that. The
+  machine ran out, and eight runs ended with no verdict.
