@@ -113,10 +113,29 @@ jumps on it did nothing. All three are closed.
 | 201 | Recovers | `cluster replace` could not rename a mount point | Passes on 93cdde7 |
 | 202, 204 | Exact | Damage to mapped segments | Pass on aba35cc |
 | 601 | Prompt | A write waited out the ledger's retries | Passes on 1133d37 |
-| 1001, 1002 | Prompt, Quick, Available | The three causes above | 1001 passes on 7167195, 1002 on 73e8ace |
-| 1004 | Quick | A cold gateway's loop turns so seldom that its queue's timer is seconds late | **Fails again** on 73e8ace, which loads classes beforehand but compiles nothing |
+| 1001, 1002 | Prompt, Quick, Available | The three causes above | 1001 passes on 7167195, 1002 on 73e8ace and 48dd9d5 |
+| 1004 | Quick | A cold gateway's loop turns so seldom that its queue's timer is seconds late | Fails again on 73e8ace, which only loads classes beforehand; passes on 48dd9d5, which refuses ahead of other work |
 
 Repeats on aba35cc kept the nodes' old options. Those on 73e8ace did not.
+
+## The last check
+
+[The manual](../docs/promises.md#results) has the totals. Every run had `--duration 8m --loop-disks --faketime`.
+
+| Seeds | Faults | Cluster | Failed checks |
+|---|---|---|---|
+| 2001, 2002, 2003 | Network and disks; outages and floods; all | 7, 6 and 5 nodes | 2003: 5 Available |
+| 2011, 2012, 2013 | Changes while serving | 6 nodes; a process a role, with relays; five replicas | 2011: 6 Quick. 2012: 5 Quick |
+| 2021, 2022, 2023 | Samples; planners and misleading; network | A process a role; 2023 with relays | 2021: Plans, 1 Available. 2022: 3 Quick, 7 Available |
+| 2031, 2032, 2033 | Disks, and network in 2032 | Reads from disk; three cells; reads from disk | 2031: 3 Quick, 1 Available |
+| 2041, 2042, 2043 | Outages and floods; network and disks; those together | Relays; five replicas; 3 nodes | 2042: 9 Quick, 64 Available. 2043: 2 Available |
+
+Repeated unchanged on 48dd9d5, seed 2031 passed. Seeds 2011, 2021 and 2042 failed Available 2, 256 and 7 times, and 2021 failed Quick
+once, all on the cold cluster: a gateway that has just started still admits more than it can finish.
+
+That repeat of 2042 also gave 209 wrong scans and 25 wrong backups, all from one literal with `no4e` for `note`. `rot` had hit
+a gateway's scratch file for a running load. Those files had no checksum, so the damage went into a segment under a new one. Such
+a file lives for about a second, and the first run of the same seed had missed it. So a clean run says little about short-lived files.
 
 ## Failures with relays
 
@@ -132,4 +151,4 @@ snapshot failed or was stale. So the first run was probably short of CPU too.
 - A failed write's fate was first read from its `code`. It is in `outcome`, so deadlines were wrongly
   reported as unexplained.
 - Seven clusters at once were expected to fit in 125 GB, going by resident sizes. ZGC commits about twice that. The
-  machine ran out, and eight runs ended with no verdict.
+  machine ran out, and eight runs ended with no verdict. The six new seeds among them were run again.
