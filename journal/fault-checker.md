@@ -130,7 +130,7 @@ Repeats on aba35cc kept the nodes' old options. Those on 73e8ace did not.
 | 2031, 2032, 2033 | Disks, and network in 2032 | Reads from disk; three cells; reads from disk | 2031: 3 Quick, 1 Available |
 | 2041, 2042, 2043 | Outages and floods; network and disks; those together | Relays; five replicas; 3 nodes | 2042: 9 Quick, 64 Available. 2043: 2 Available |
 
-Repeated unchanged on 48dd9d5, seed 2031 passed. Seeds 2011, 2021 and 2042 failed Available 2, 256 and 7 times, and 2021 failed Quick
+Repeated unchanged on 48dd9d5, seed 2031 passed. Seeds 2011, 2012, 2021 and 2042 failed Available 2, 1, 256 and 7 times, and 2021 failed Quick
 once, all on the cold cluster: a gateway that has just started still admits more than it can finish.
 
 That repeat of 2042 also gave 209 wrong scans and 25 wrong backups, all from one literal with `no4e` for `note`. `rot` had hit
