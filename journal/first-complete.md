@@ -9,7 +9,7 @@ The stand-in workload: 10 million edges in 24 stores on 72 replica processes, wi
 | Goodput, seed 11 | 14,300 queries/s held for 10 minutes: 8,577,932 answers, none wrong, refused or failed; p50 4.0 ms, p99 36 ms. 16,868 held for 5 s. |
 | CPU of a query in that run | 1.21 ms |
 | Ten minutes at 10,000 queries/s, killing a replica, a ledger member and a planner; seed 7 | 5,876,346 answers, none wrong or failed; no write lost |
-| Learning gain, seed 7 | 1.00 (0.99 to 1.04), and 0.96 (0.94 to 1.12) on a second cluster |
+| Learning gain, seed 7 | 1.00 (0.99 to 1.04), 0.96 (0.94 to 1.12) on a second cluster, and 1.08 on a third that was still warming up |
 | Load rate | 1.4 million edges/s into three replicas |
 | Bytes for each edge | at most 14.8, for one copy with its dictionaries |
 
