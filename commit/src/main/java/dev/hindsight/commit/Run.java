@@ -4,24 +4,27 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.SegmentBuilder;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * About one segment's worth of a shard's quads, waiting in a scratch file. Spilling them keeps the
  * heap that a load needs independent of the number of shards.
  *
  * <pre>
- * file  = (length:int32 block)*
+ * file  = block*
  * block = (term term term term)*     an empty term repeats the one above it
  * </pre>
  *
- * The file never outlives the process's use of it, so it has no format version.
+ * The file never outlives the process's use of it, so it has no format version. Each block's length
+ * and checksum stay in memory, so nothing that the disk changes can be loaded.
  */
 final class Run {
   private static final int TERMS = 4;
@@ -63,7 +66,10 @@ final class Run {
     }
   }
 
+  private record Written(int length, int checksum) {}
+
   private final Path file;
+  private final List<Written> blocks = new ArrayList<>();
   private long quads;
 
   Run(Path file) {
@@ -78,9 +84,10 @@ final class Run {
   void append(Block block) throws IOException {
     try (var output =
         Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      output.write(ByteBuffer.allocate(Integer.BYTES).putInt(block.size()).array());
+
       output.write(block.bytes.array(), 0, block.size());
     }
+    blocks.add(new Written(block.size(), checksum(block.bytes.array(), block.size())));
     quads += block.quads;
     block.clear();
   }
@@ -90,11 +97,15 @@ final class Run {
     Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
     Slice next = new Slice();
     Slice buffer = new Slice();
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
-      for (long left = quads; left > 0; ) {
-        int length = input.readInt();
-        input.readFully(buffer.reserve(length), 0, length);
-        for (Decoder block = new Decoder(buffer.array(), 0, length); block.hasMore(); left--) {
+    try (InputStream input = Files.newInputStream(file)) {
+      for (Written written : blocks) {
+        int length = written.length();
+        if (input.readNBytes(buffer.reserve(length), 0, length) < length
+            || checksum(buffer.array(), length) != written.checksum()) {
+          throw new IOException(
+              "the gateway's scratch file " + file.getFileName() + " was damaged");
+        }
+        for (Decoder block = new Decoder(buffer.array(), 0, length); block.hasMore(); ) {
           for (Slice term : terms) {
             if (block.slice(next).length() > 0) {
               term.set(next.array(), next.offset(), next.length());
@@ -105,5 +116,11 @@ final class Run {
       }
     }
     Files.delete(file);
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
   }
 }
