@@ -136,6 +136,7 @@ once, all on the cold cluster: a gateway that has just started still admits more
 That repeat of 2042 also gave 209 wrong scans and 25 wrong backups, all from one literal with `no4e` for `note`. `rot` had hit
 a gateway's scratch file for a running load. Those files had no checksum, so the damage went into a segment under a new one. Such
 a file lives for about a second, and the first run of the same seed had missed it. So a clean run says little about short-lived files.
+Each block's checksum now stays in memory (cf5f690), and a test flips every bit of such a file.
 
 ## Failures with relays
 
