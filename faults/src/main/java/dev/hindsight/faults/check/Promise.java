@@ -10,8 +10,9 @@ public enum Promise {
   SERIALIZABLE("a conditional update reads the state just before its commit"),
   EXPLICIT("P3 P5: every failure has a documented code that names its cause"),
   PROMPT("P5 I11: a healthy gateway answers or refuses by the deadline"),
-  QUICK("P5 I11: a healthy gateway that refuses a query for overload does so at once"),
+  QUICK("P5 I11: a healthy gateway that refuses a query or an update for overload does so at once"),
   AVAILABLE("losing a minority, or a store that it does not need, fails no query; writes go on"),
+  WRITABLE("losing a minority fails no write"),
   RECOVERS("the cluster recovers by itself"),
   BACKUP("a backup holds, and restores, exactly one fresh version, or does not look complete"),
   PLANS("P4: settled plans are no slower than the baseline");

@@ -1,23 +1,28 @@
 package dev.hindsight.faults.check;
 
 import dev.hindsight.faults.history.Backup;
+import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Forks;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Checks how requests failed, when they were allowed to, and that the cluster came back. */
 record Service(History history, Verdict verdict) {
-  private static final long LATEST_ANSWER_MICROS = 15_000_000;
+  private static final long GRACE_SECONDS = 5;
   private static final long LATEST_REFUSAL_MICROS = 3_000_000;
-  private static final long LONGEST_WRITE_GAP_MICROS = 10_000_000;
+  private static final long LONGEST_GAP_MICROS = 10_000_000;
 
   void check() {
     history.reads().forEach(this::check);
-    history.attempts().forEach(attempt -> check(attempt, false));
+    for (Write write : history.writes()) {
+      write.attempts().forEach(attempt -> check(write.change(), attempt));
+    }
     history.backups().forEach(this::check);
     for (Episode episode : history.episodes()) {
       verdict.expect(
@@ -25,18 +30,44 @@ record Service(History history, Verdict verdict) {
           episode.problems().isEmpty(),
           () -> episode.describe() + ": " + episode.problems());
       if (!episode.outage()) {
-        long gap = history.longestWriteGap(episode);
-        verdict.expect(
-            Promise.AVAILABLE,
-            gap <= LONGEST_WRITE_GAP_MICROS,
-            () -> episode.describe() + ": no write was acknowledged for " + gap / 1000 + " ms");
+        checkGap(episode, history.attempts(), "no write was acknowledged");
+        checkGap(episode, history.queries(), "no query was answered");
       }
+    }
+  }
+
+  /** Refusals are allowed, but not of everything. */
+  private void checkGap(Episode episode, Stream<Exchange> exchanges, String what) {
+    long gap = episode.longestGap(exchanges);
+    verdict.expect(
+        Promise.AVAILABLE,
+        gap <= LONGEST_GAP_MICROS,
+        () -> episode.describe() + ": " + what + " for " + gap / 1000 + " ms");
+  }
+
+  private void check(Change change, Exchange attempt) {
+    check(attempt, false, Exchange.DEADLINE_SECONDS);
+    if (!metHealthyGateway(attempt)) {
+      return;
+    }
+    Supplier<String> evidence = evidence(change.toString(), attempt);
+    if (attempt.overloaded() && !change.isBulk()) {
+      verdict.expect(Promise.QUICK, attempt.micros() <= LATEST_REFUSAL_MICROS, evidence);
+    }
+    if (mustBeServed(attempt, history.stores())) {
+      // The manual says that a split fails the loads which are under way.
+      boolean metSplit =
+          change.isBulk()
+              && attempt.refused()
+              && during(attempt).stream().anyMatch(Episode::splitsAShard);
+      verdict.expect(
+          Promise.WRITABLE, attempt.succeeded() || attempt.overloaded() || metSplit, evidence);
     }
   }
 
   private void check(Read read) {
     Exchange query = read.exchange();
-    check(query, true);
+    check(query, true, read.view().deadlineSeconds());
     if (!metHealthyGateway(query)) {
       return;
     }
@@ -49,13 +80,16 @@ record Service(History history, Verdict verdict) {
     }
   }
 
-  private void check(Exchange exchange, boolean isQuery) {
+  private void check(Exchange exchange, boolean isQuery, int deadlineSeconds) {
     Supplier<String> evidence = evidence(isQuery ? "query" : "write", exchange);
     if (!exchange.succeeded()) {
       verdict.expect(Promise.EXPLICIT, isExplicit(exchange, isQuery), evidence);
     }
     if (metHealthyGateway(exchange)) {
-      verdict.expect(Promise.PROMPT, exchange.micros() <= LATEST_ANSWER_MICROS, evidence);
+      verdict.expect(
+          Promise.PROMPT,
+          exchange.micros() <= (deadlineSeconds + GRACE_SECONDS) * 1_000_000,
+          evidence);
     }
   }
 

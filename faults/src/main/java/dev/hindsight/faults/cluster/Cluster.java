@@ -157,9 +157,12 @@ public final class Cluster implements AutoCloseable {
 
   public void pause(String node, boolean paused) throws IOException, InterruptedException {
     if (isRunning(node)) {
-      long pid = requireNonNull(processes.get(node)).pid();
-      Programs.run("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + pid);
+      Programs.run("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + pid(node));
     }
+  }
+
+  long pid(String node) {
+    return requireNonNull(processes.get(node)).pid();
   }
 
   private Map<String, String> clockEnvironment(String node) {

@@ -2,8 +2,12 @@ package dev.hindsight.faults.cluster;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,25 +63,29 @@ public record NodeFolder(Path path) {
     for (int left = random.nextInt(1, 4); left > 0 && !kinds.isEmpty(); left--) {
       List<Path> files = kinds.get(random.nextInt(kinds.size()));
       Path file = files.get(random.nextInt(files.size()));
-      try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
-        // Logs are padded with zeros, in which damage would prove little.
-        byte[] bytes = new byte[(int) Math.min(open.length(), MAX_SCANNED_BYTES)];
-        open.readFully(bytes);
-        int used = bytes.length;
-        while (used > 1 && bytes[used - 1] == 0) {
-          used--;
-        }
-        int position = (int) (random.nextDouble() * used);
-        int bit = 1 << random.nextInt(8);
-        if (cut || used == 0) {
-          open.setLength(position);
-        } else {
-          open.seek(position);
-          open.write(bytes[position] ^ bit);
-        }
-        done.add(path.relativize(file) + "@" + position);
-      }
+      done.add(path.relativize(file) + "@" + damage(file, random, cut));
     }
     return done;
+  }
+
+  /** Gives the position. It never makes a file, should its node have just deleted it. */
+  static int damage(Path file, SplittableRandom random, boolean cut) throws IOException {
+    try (FileChannel open =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      // Logs are padded with zeros, in which damage would prove little.
+      byte[] bytes = Channels.newInputStream(open).readNBytes(MAX_SCANNED_BYTES);
+      int used = bytes.length;
+      while (used > 1 && bytes[used - 1] == 0) {
+        used--;
+      }
+      int position = (int) (random.nextDouble() * used);
+      int bit = 1 << random.nextInt(8);
+      if (cut || used == 0) {
+        open.truncate(position);
+      } else {
+        open.write(ByteBuffer.wrap(new byte[] {(byte) (bytes[position] ^ bit)}), position);
+      }
+      return position;
+    }
   }
 }

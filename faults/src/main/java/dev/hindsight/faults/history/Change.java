@@ -1,7 +1,18 @@
 package dev.hindsight.faults.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /** What a write asks for. */
 public sealed interface Change {
+  /** Whether it is sent to {@code /load}. */
+  @JsonIgnore
+  default boolean isBulk() {
+    return this instanceof Load
+        || this instanceof Unload
+        || this instanceof LoadFixtures
+        || this instanceof LoadGrids;
+  }
+
   /** Entries with consecutive numbers, which are added together and removed together. */
   record Range(long first, int count) {
     public static final Range EMPTY = new Range(0, 0);
@@ -12,6 +23,9 @@ public sealed interface Change {
 
   /** Loads the forks, which never change, and the first tags. */
   record LoadFixtures() implements Change {}
+
+  /** Loads the grids, which never change. */
+  record LoadGrids() implements Change {}
 
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}

@@ -2,6 +2,7 @@ package dev.hindsight.faults.history;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One or more faults, from the first injection until the cluster was whole again.
@@ -25,6 +26,28 @@ public record Episode(
   /** An episode that was never recovered from has no end. */
   public boolean overlaps(Exchange exchange) {
     return exchange.end() >= start && (exchange.start() <= recovered || !problems.isEmpty());
+  }
+
+  /** The longest time in it during which none of these succeeded. */
+  public long longestGap(Stream<Exchange> exchanges) {
+    long[] times =
+        exchanges
+            .filter(Exchange::succeeded)
+            .mapToLong(Exchange::end)
+            .filter(time -> time > start && time < recovered)
+            .sorted()
+            .toArray();
+    long longest = 0;
+    long last = start;
+    for (long time : times) {
+      longest = Math.max(longest, time - last);
+      last = time;
+    }
+    return Math.max(longest, recovered - last);
+  }
+
+  public boolean splitsAShard() {
+    return faults.stream().anyMatch(fault -> fault.startsWith("cluster split "));
   }
 
   public String describe() {

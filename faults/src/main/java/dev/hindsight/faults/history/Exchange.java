@@ -19,6 +19,8 @@ public record Exchange(
     String outcome,
     String detail,
     long version) {
+  public static final int DEADLINE_SECONDS = 10;
+
   /** No connection was made, so nothing was sent. */
   public static final String NO_CONNECTION = "(no connection)";
 

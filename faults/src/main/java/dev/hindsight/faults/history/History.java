@@ -35,22 +35,4 @@ public record History(
   public Stream<Exchange> exchanges() {
     return Stream.concat(queries(), attempts());
   }
-
-  /** The longest time in an episode without an acknowledged write. */
-  public long longestWriteGap(Episode episode) {
-    long[] times =
-        attempts()
-            .filter(Exchange::succeeded)
-            .mapToLong(Exchange::end)
-            .filter(time -> time > episode.start() && time < episode.recovered())
-            .sorted()
-            .toArray();
-    long longest = 0;
-    long last = episode.start();
-    for (long time : times) {
-      longest = Math.max(longest, time - last);
-      last = time;
-    }
-    return Math.max(longest, episode.recovered() - last);
-  }
 }

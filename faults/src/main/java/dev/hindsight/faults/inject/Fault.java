@@ -46,7 +46,10 @@ public enum Fault {
   REPLACE_LEDGER,
   DRAIN,
   REBALANCE,
-  ROLLING_RESTART;
+  ROLLING_RESTART,
+  DECAY,
+  MID_ANSWER,
+  HANG_UP;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -149,6 +149,12 @@ final class Injection {
       case REPLACE_LEDGER -> operator().replace(any(status.withRole("ledger")));
       case DRAIN -> nodes().drain();
       case REBALANCE -> nodes().rebalance();
+      case DECAY -> files().decay(victim());
+      case MID_ANSWER -> files().loseCopyAmidAnswers();
+      case HANG_UP -> {
+        log.accept(fault.label());
+        workload.transfers().abandonLoads(random);
+      }
       case ROLLING_RESTART -> throw new IllegalArgumentException("it takes two episodes");
     }
   }
@@ -163,6 +169,10 @@ final class Injection {
 
   private CopyChanges copies() {
     return new CopyChanges(operator(), status, random);
+  }
+
+  private FileFaults files() {
+    return new FileFaults(operator(), workload, status, random);
   }
 
   private NodeChanges nodes() {

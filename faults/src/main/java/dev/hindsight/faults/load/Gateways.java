@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.ConnectException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -42,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP client. It sends each request once, and turns whatever happens into an exchange. */
 public final class Gateways implements AutoCloseable {
-  private static final int DEADLINE_SECONDS = 10;
-  private static final int PATIENCE_SECONDS = 2 * DEADLINE_SECONDS;
   private static final int CROWDED_REQUESTS = 30;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -76,7 +75,7 @@ public final class Gateways implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(Duration.ofSeconds(DEADLINE_SECONDS))
+            .connectTimeout(Duration.ofSeconds(Exchange.DEADLINE_SECONDS))
             .sslContext(authority == null ? SSLContext.getDefault() : trusting(authority))
             .executor(threads)
             .build();
@@ -135,10 +134,16 @@ public final class Gateways implements AutoCloseable {
    * @param target the path and parameters, ending with ? or &amp;
    * @param headers names and values
    */
-  Reply post(int gateway, String target, List<String> headers, String body, Lines lines)
+  Reply post(
+      int gateway,
+      String target,
+      int deadlineSeconds,
+      List<String> headers,
+      String body,
+      Lines lines)
       throws InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(address(gateway).resolve(target + "timeout=" + DEADLINE_SECONDS))
+        HttpRequest.newBuilder(address(gateway).resolve(target + "timeout=" + deadlineSeconds))
             .headers(headers.toArray(String[]::new))
             .POST(HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
@@ -149,7 +154,7 @@ public final class Gateways implements AutoCloseable {
     long start = clock.micros();
     Future<Reply> reply = threads.submit(() -> exchange(request.build(), start, gateway, lines));
     try {
-      return reply.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      return reply.get(2L * deadlineSeconds, TimeUnit.SECONDS);
     } catch (TimeoutException silence) {
       return failed(start, gateway, Exchange.SILENT, "");
     } catch (ExecutionException failure) {
@@ -163,6 +168,31 @@ public final class Gateways implements AutoCloseable {
     } finally {
       reply.cancel(true);
       inFlight.decrementAndGet();
+    }
+  }
+
+  /** Sends all of a load but its end, over plain HTTP, and closes the connection. */
+  void hangUp(int gateway, String lines, boolean chunked) throws InterruptedException {
+    URI address = address(gateway);
+    int length = lines.getBytes(UTF_8).length;
+    String rest =
+        chunked
+            ? "Transfer-Encoding: chunked\r\n\r\n"
+                + Integer.toHexString(length)
+                + "\r\n"
+                + lines
+                + "\r\n"
+            : "Content-Length: " + (length + 1) + "\r\n\r\n" + lines;
+    String request =
+        "POST /load HTTP/1.1\r\nHost: "
+            + address.getAuthority()
+            + "\r\nContent-Type: application/n-quads\r\n"
+            + rest;
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      Thread.sleep(ThreadLocalRandom.current().nextInt(500));
+    } catch (IOException refused) {
+      // A gateway that refuses a load need not read it.
     }
   }
 

@@ -11,6 +11,7 @@ import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Requests;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,11 @@ final class Recorder {
     ALSO_AFTER_ACKNOWLEDGED
   }
 
+  /** Holds a reader up. */
+  interface Pace {
+    void after(long row) throws InterruptedException;
+  }
+
   private final Gateways gateways;
   private final Requests requests;
   private final AtomicLong writeIds = new AtomicLong();
@@ -48,6 +54,18 @@ final class Recorder {
 
   /** A scan is read slowly, so that faults land in the middle of it. */
   Read read(int gateway, View view, Mode mode) throws InterruptedException {
+    return read(
+        gateway,
+        view,
+        mode,
+        row -> {
+          if (row == ROWS_BEFORE_DAWDLING && view.equals(View.SCAN)) {
+            Thread.sleep(Duration.ofSeconds(1));
+          }
+        });
+  }
+
+  Read read(int gateway, View view, Mode mode, Pace pace) throws InterruptedException {
     String target =
         switch (mode) {
           case DEFAULT -> "/sparql?";
@@ -60,6 +78,7 @@ final class Recorder {
         gateways.post(
             gateway,
             target,
+            view.deadlineSeconds(),
             QUERY_HEADERS,
             requests.query(view),
             line -> {
@@ -68,9 +87,7 @@ final class Recorder {
                 Digest row = Effects.ofRow(view, line.replace(requests.prefix(), ""));
                 answer.accumulateAndGet(row, Digest::plus);
               }
-              if (number == ROWS_BEFORE_DAWDLING && view.equals(View.SCAN)) {
-                Thread.sleep(Duration.ofSeconds(1));
-              }
+              pace.after(number);
             });
     Read read =
         new Read(view, mode, reply.exchange(), reply.planSource(), requireNonNull(answer.get()));
@@ -81,12 +98,10 @@ final class Recorder {
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
     long id = writeIds.incrementAndGet();
     String target =
-        switch (change) {
-          case Change.Load _, Change.LoadFixtures _ -> "/load?";
-          case Change.Unload _ -> "/load?delete=true&";
-          default -> "/update?";
-        };
-    String type = target.startsWith("/load") ? "application/n-quads" : "application/sparql-update";
+        change instanceof Change.Unload
+            ? "/load?delete=true&"
+            : change.isBulk() ? "/load?" : "/update?";
+    String type = change.isBulk() ? "application/n-quads" : "application/sparql-update";
     List<String> headers = new ArrayList<>(List.of("Content-Type", type));
     if (repeat != Repeat.NEVER) {
       headers.addAll(List.of("Idempotency-Key", requests.prefix() + id));
@@ -95,7 +110,10 @@ final class Recorder {
     List<Exchange> attempts = new ArrayList<>();
     int acknowledgementsWanted = repeat == Repeat.ALSO_AFTER_ACKNOWLEDGED ? 2 : 1;
     for (int gateway = firstGateway; ; gateway = gateways.choose()) {
-      attempts.add(gateways.post(gateway, target, headers, body, _ -> {}).exchange());
+      attempts.add(
+          gateways
+              .post(gateway, target, Exchange.DEADLINE_SECONDS, headers, body, _ -> {})
+              .exchange());
       if (repeat == Repeat.NEVER
           || attempts.size() == MAX_ATTEMPTS
           || attempts.stream().filter(Exchange::succeeded).count() == acknowledgementsWanted) {
@@ -108,12 +126,32 @@ final class Recorder {
     return write;
   }
 
+  /** Writes data without which the run cannot go on. */
+  void prepare(Change change) throws IOException, InterruptedException {
+    Write write = write(0, change, Repeat.UNTIL_ACKNOWLEDGED);
+    if (write.acknowledgement().isEmpty()) {
+      throw new IOException(
+          "could not write the first data: " + write.attempts().getLast().describe());
+    }
+  }
+
+  /** It is left out of the record, so any trace of it makes an answer wrong. */
+  void abandon(int gateway, Change.Load load, boolean chunked) throws InterruptedException {
+    gateways.hangUp(gateway, requests.body(writeIds.incrementAndGet(), load), chunked);
+  }
+
   /** Every receipt, or null if the query fails. */
   @Nullable List<String> receipts(int gateway) throws InterruptedException {
     Collection<String> lines = new ConcurrentLinkedQueue<>();
     String query = requests.receipts();
     Gateways.Reply reply =
-        gateways.post(gateway, "/sparql?cache=off&", QUERY_HEADERS, query, lines::add);
+        gateways.post(
+            gateway,
+            "/sparql?cache=off&",
+            Exchange.DEADLINE_SECONDS,
+            QUERY_HEADERS,
+            query,
+            lines::add);
     return reply.exchange().succeeded() ? lines.stream().skip(1).toList() : null;
   }
 

@@ -52,6 +52,7 @@ public final class Workload implements AutoCloseable {
   private final Gateways gateways;
   private final Requests requests;
   private final Recorder recorder;
+  private final Transfers transfers;
   private final RunClock clock;
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -71,6 +72,7 @@ public final class Workload implements AutoCloseable {
     String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     requests = new Requests("http://faults.example/" + run + "/", stores);
     recorder = new Recorder(gateways, requests);
+    transfers = new Transfers(gateways, recorder, this::fresh);
     seeds = new SplittableRandom(seed);
   }
 
@@ -80,11 +82,7 @@ public final class Workload implements AutoCloseable {
     for (Change change :
         List.of(
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
-      Write write = recorder.write(0, change, Repeat.UNTIL_ACKNOWLEDGED);
-      if (write.acknowledgement().isEmpty()) {
-        throw new IOException(
-            "could not write the first data: " + write.attempts().getLast().describe());
-      }
+      recorder.prepare(change);
     }
     stream(readsPerSecond, this::read);
     stream(writesPerSecond, this::write);
@@ -183,6 +181,10 @@ public final class Workload implements AutoCloseable {
 
   public Gateways gateways() {
     return gateways;
+  }
+
+  public Transfers transfers() {
+    return transfers;
   }
 
   public Requests requests() {

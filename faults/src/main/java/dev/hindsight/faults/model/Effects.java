@@ -38,6 +38,12 @@ public final class Effects {
           effects.add(Tags.viewOf(item), Digest.ofNumber(Tags.AT_FIRST));
         }
       }
+      case Change.LoadGrids _ -> {
+        Digest cells = Grids.answer();
+        for (int grid = 0; grid < Grids.COUNT; grid++) {
+          effects.add(new View(Shape.GRID, grid), cells);
+        }
+      }
       case Change.Retag(int gaining, _) -> effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
       case Change.Swap(Range added, Range removed) -> {
         effects.entries(added, 1);
@@ -67,6 +73,7 @@ public final class Effects {
       case Change.Enlist(int group) -> List.of(group);
       case Change.Setup _,
           Change.LoadFixtures _,
+          Change.LoadGrids _,
           Change.Retag _,
           Change.Swap _,
           Change.Load _,
@@ -78,7 +85,7 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN -> Digest.ofRow(row);
+      case JOIN, PARTS, ENTRY, SCAN, GRID -> Digest.ofRow(row);
       case COUNT, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
       case BALANCES -> {
         int comma = row.indexOf(',');

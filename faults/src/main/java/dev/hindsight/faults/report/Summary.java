@@ -63,7 +63,7 @@ public final class Summary {
         (episode.recovered() - episode.healed()) / 1e6,
         queries.stream().filter(query -> !query.succeeded()).count(),
         percentileMillis(queries, 0.99),
-        history.longestWriteGap(episode) / 1e6,
+        episode.longestGap(history.attempts()) / 1e6,
         episode.outage() ? "yes" : "no",
         episode.describe());
   }

@@ -55,7 +55,14 @@ class VerdictTest {
     return failed(second, 503, "STORE_UNREACHABLE", Exchange.NOT_APPLIED);
   }
 
+  /** Each attempt that fails does so in an outage. */
   private void write(long id, Change change, Exchange... attempts) {
+    for (Exchange attempt : attempts) {
+      if (!attempt.succeeded()) {
+        int second = (int) (attempt.start() / at(1));
+        episode(second, second, true);
+      }
+    }
     writes.add(new Write(id, change, List.of(attempts)));
   }
 
@@ -321,6 +328,28 @@ class VerdictTest {
   void writesMustGoOnWithoutAMinority() {
     episode(1, 30, false);
     assertBroken(Promise.AVAILABLE);
+  }
+
+  @Test
+  void refusingEveryQueryIsNotAvailability() {
+    episode(1, 15, false);
+    write(1, ADD_ONE, ok(7, 5));
+    receipts.add("1");
+    read(View.SCAN, failed(7, 429, "OVERLOADED", ""));
+    assertBroken(Promise.AVAILABLE);
+    read(View.SCAN, ok(9, 5), ADD_ONE);
+    assertBroken();
+  }
+
+  @Test
+  void withoutAnOutageAWriteMayOnlyBeRefusedForOverloadAndQuickly() {
+    writes.add(new Write(1, ADD_ONE, List.of(failed(1, 429, "OVERLOADED", Exchange.NOT_APPLIED))));
+    assertBroken();
+    writes.add(new Write(2, ADD_TWO, List.of(failed(1, 504, "DEADLINE", Exchange.NOT_APPLIED))));
+    assertBroken(Promise.WRITABLE);
+    Exchange slow = new Exchange(at(2), at(6), 0, 429, "OVERLOADED", Exchange.NOT_APPLIED, "", 0);
+    writes.set(1, new Write(2, ADD_TWO, List.of(slow)));
+    assertBroken(Promise.QUICK);
   }
 
   @Test

@@ -1,0 +1,102 @@
+package dev.hindsight.faults.load;
+
+import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.load.Recorder.Repeat;
+import dev.hindsight.faults.model.Grids;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** Large requests and answers, which some faults need to be under way. For one thread. */
+public final class Transfers {
+  private static final int LOAD_ENTRIES = 20;
+  private static final int MOST_ABANDONED_ENTRIES = 6_000;
+  private static final int ABANDONED_LOADS = 8;
+  private static final int ANSWERS_PER_GATEWAY = 2;
+
+  /** Past the rows whose notes a gateway keeps in memory, with more to come than sockets hold. */
+  private static final int ROWS_BEFORE_FAULT = 70_000;
+
+  /** What happens while the answers are held up. */
+  public interface Interruption {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Gateways gateways;
+  private final Recorder recorder;
+  private final IntFunction<Change.Range> freshEntries;
+  private boolean hasGrids;
+
+  Transfers(Gateways gateways, Recorder recorder, IntFunction<Change.Range> freshEntries) {
+    this.gateways = gateways;
+    this.recorder = recorder;
+    this.freshEntries = freshEntries;
+  }
+
+  /** Loads entries for good, through one gateway, so that the last scan sees any damage. */
+  public void load(int gateway) throws InterruptedException {
+    recorder.write(gateway, new Change.Load(freshEntries.apply(LOAD_ENTRIES)), Repeat.NEVER);
+  }
+
+  /** Begins loads, and hangs up after a whole line of each. No answer may hold their entries. */
+  public void abandonLoads(SplittableRandom random) throws InterruptedException {
+    for (int left = ABANDONED_LOADS; left > 0; left--) {
+      Change.Range range = freshEntries.apply(random.nextInt(1, MOST_ABANDONED_ENTRIES));
+      recorder.abandon(gateways.choose(), new Change.Load(range), random.nextBoolean());
+    }
+  }
+
+  /** Has each gateway stream long answers, and holds them up midway for the interruption. */
+  public void readThrough(SplittableRandom random, Interruption interruption)
+      throws IOException, InterruptedException {
+    if (!hasGrids) {
+      recorder.prepare(new Change.LoadGrids());
+      hasGrids = true;
+    }
+    List<Integer> inUse = gateways.inUse();
+    int count = ANSWERS_PER_GATEWAY * inUse.size();
+    int first = random.nextInt(Grids.COUNT);
+    CountDownLatch over = new CountDownLatch(1);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        List<CountDownLatch> midway =
+            Stream.generate(() -> new CountDownLatch(1)).limit(count).toList();
+        for (int index = 0; index < count; index++) {
+          int gateway = inUse.get(index % inUse.size());
+          View view = new View(View.Shape.GRID, (first + index) % Grids.COUNT);
+          CountDownLatch reached = midway.get(index);
+          threads.submit(
+              () -> {
+                try {
+                  return recorder.read(
+                      gateway,
+                      view,
+                      Mode.UNCACHED,
+                      row -> {
+                        if (row == ROWS_BEFORE_FAULT) {
+                          reached.countDown();
+                          over.await();
+                        }
+                      });
+                } finally {
+                  reached.countDown();
+                }
+              });
+        }
+        for (CountDownLatch reached : midway) {
+          reached.await();
+        }
+        interruption.run();
+      } finally {
+        over.countDown();
+      }
+    }
+  }
+}
