@@ -111,7 +111,7 @@ public final class Decay {
   }
 
   private String kind(Path file) {
-    return folder.relativize(file).toString().replaceAll("[0-9a-f-]{8,}|[0-9]+", "*");
+    return folder.relativize(file).toString().replaceAll("[0-9a-f]{8}[0-9a-f-]*|[0-9]+", "*");
   }
 
   /** A folder that has just gone is empty. */

@@ -17,9 +17,12 @@ import java.util.concurrent.Future;
 /** Faults that bring short-lived files into use, and damage them meanwhile. */
 record FileFaults(Operator operator, Workload workload, Status status, SplittableRandom random) {
   private static final Duration DECAY = Duration.ofSeconds(15);
+  private static final List<String> ROLES =
+      List.of("replica", "replica", "gateway", "gateway", "ledger", "planner");
 
   /** Damages every kind of file on a node while loads pass through it, and copies are made. */
-  void decay(String node) throws IOException, InterruptedException {
+  void decay() throws IOException, InterruptedException {
+    String node = Choices.any(status.withRole(Choices.any(ROLES, random)), random);
     Cluster cluster = operator.cluster();
     operator.victims().add(node);
     int gateway = Math.max(0, status.withRole("gateway").indexOf(node));
@@ -37,6 +40,10 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
       try {
         if (meanwhile == 1) {
           new CopyChanges(operator, status, random).addReadOnly();
+        } else if (meanwhile == 2) {
+          // A clean stop writes snapshots, and the start reads them.
+          operator.run("stop", node);
+          cluster.start(List.of(node));
         }
         while (System.nanoTime() < end) {
           workload.transfers().load(gateway);

@@ -149,7 +149,7 @@ final class Injection {
       case REPLACE_LEDGER -> operator().replace(any(status.withRole("ledger")));
       case DRAIN -> nodes().drain();
       case REBALANCE -> nodes().rebalance();
-      case DECAY -> files().decay(victim());
+      case DECAY -> files().decay();
       case MID_ANSWER -> files().loseCopyAmidAnswers();
       case HANG_UP -> {
         log.accept(fault.label());
