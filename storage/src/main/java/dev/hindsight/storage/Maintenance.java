@@ -26,6 +26,9 @@ final class Maintenance {
   /** A merge that does not fit fills the disk while it runs, so it is not tried again soon. */
   private static final long MERGE_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Loads have ended once none has come for this long. */
+  private static final long SETTLED_SECONDS = 20;
+
   /** With so many deltas waiting for the disk, applying waits too. */
   private static final int MAX_LAYERS_IN_MEMORY = 16;
 
@@ -43,6 +46,8 @@ final class Maintenance {
   private int running;
   private boolean flushWanted;
   private boolean flushing;
+  private long loads;
+  private boolean settling;
 
   Maintenance(Timeline timeline, DurableState durable) {
     this.timeline = timeline;
@@ -154,6 +159,26 @@ final class Maintenance {
     return flushing;
   }
 
+  /** Hears that a bulk load was applied. */
+  synchronized void loaded() {
+    long last = ++loads;
+    settling = false;
+    CompletableFuture.delayedExecutor(SETTLED_SECONDS, TimeUnit.SECONDS, Background.THREADS)
+        .execute(() -> settleAfter(last));
+  }
+
+  private synchronized void settleAfter(long load) {
+    if (load == loads) {
+      settle();
+    }
+  }
+
+  /** Merges what loads have left above the largest segment into it, unless that is very little. */
+  synchronized void settle() {
+    settling = true;
+    mergeSoon();
+  }
+
   synchronized void mergeSoon() {
     if (stopped != null
         || merges.size() >= MAX_MERGES
@@ -170,7 +195,10 @@ final class Maintenance {
       // A second one would only wait, in a place that small merges need.
       candidates = LargeMerges.smallEnd(candidates);
     }
-    List<Segment> inputs = candidates.subList(MergePolicy.start(candidates), candidates.size());
+    int ratio = settling && merges.isEmpty() ? MergePolicy.SETTLING_RATIO : MergePolicy.RATIO;
+    settling &= !merges.isEmpty();
+    List<Segment> inputs =
+        candidates.subList(MergePolicy.start(candidates, ratio), candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);
       Work merge = () -> merge(inputs, _ -> true);

@@ -16,12 +16,15 @@ final class MergePolicy {
   private static final long FLOOR_ROWS = 1024;
 
   /** Rows are read far more often than written, and each large layer costs a probe cache misses. */
-  private static final int RATIO = 8;
+  static final int RATIO = 8;
+
+  /** For the one merge that follows a run of loads, which leaves readers a single large layer. */
+  static final int SETTLING_RATIO = 128;
 
   private MergePolicy() {}
 
   /** Where a merge that runs to the end of the list should start, or the list's size for none. */
-  static int start(List<Segment> segments) {
+  static int start(List<Segment> segments, int ratio) {
     int start = segments.size();
     long newerRows = 0;
     Set<Term> cleared = new HashSet<>();
@@ -34,7 +37,7 @@ final class MergePolicy {
             segment.rowsIn(
                 segment.find(graph.hash(), graph.bytes(), 0, graph.bytes().length, scratch));
       }
-      if (newerRows > 0 && RATIO * (newerRows + hidden) >= segment.rowCount) {
+      if (newerRows > 0 && ratio * (newerRows + hidden) >= segment.rowCount) {
         start = i;
       }
       newerRows += Math.max(FLOOR_ROWS, segment.rowCount);

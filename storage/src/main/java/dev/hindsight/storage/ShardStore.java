@@ -133,6 +133,9 @@ public final class ShardStore implements AutoCloseable {
           if (timeline.apply(version, change, loads.take(change))) {
             maintenance.flushSoon();
           }
+          if (change.hasSegments()) {
+            maintenance.loaded();
+          }
         });
   }
 
@@ -209,6 +212,11 @@ public final class ShardStore implements AutoCloseable {
 
   public long diskBytes() {
     return durable.segments().stream().mapToLong(segment -> segment.bytes).sum();
+  }
+
+  /** Starts the merge that otherwise follows a while after the last load. */
+  void settle() {
+    maintenance.settle();
   }
 
   /** Waits until no flush or merge is running. */

@@ -49,6 +49,30 @@ class PreparedLoadsTest {
   }
 
   @Test
+  void aSmallLastLoadIsMergedIntoTheRestOnlyOnceLoadsHaveEnded() throws IOException {
+    Path folder = scratch.resolve("shard");
+    try (ShardStore store = ShardStore.open(folder)) {
+      store.apply(1, Quads.loading(scratch, Quads.range(0, 20_000)));
+      store.apply(2, Quads.loading(scratch, Quads.range(20_000, 21_000)));
+      store.flush();
+      store.awaitIdle();
+      assertEquals(2, segmentsIn(folder));
+
+      store.settle();
+      store.awaitIdle();
+
+      assertEquals(1, segmentsIn(folder));
+      assertEquals(new HashSet<>(Quads.range(0, 21_000)), Quads.all(store, 2));
+    }
+  }
+
+  private static long segmentsIn(Path folder) throws IOException {
+    return Quads.files(folder).stream()
+        .filter(file -> file.toString().endsWith(".segment"))
+        .count();
+  }
+
+  @Test
   void aLoadThatIsAppliedWhileAMergeIsBeingSwappedInIsKept() throws IOException {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
     Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
