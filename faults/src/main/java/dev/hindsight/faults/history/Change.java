@@ -10,7 +10,7 @@ public sealed interface Change {
     return this instanceof Load
         || this instanceof Unload
         || this instanceof LoadFixtures
-        || this instanceof LoadGrids;
+        || this instanceof LoadRoll;
   }
 
   /** Entries with consecutive numbers, which are added together and removed together. */
@@ -24,8 +24,8 @@ public sealed interface Change {
   /** Loads the forks, which never change, and the first tags. */
   record LoadFixtures() implements Change {}
 
-  /** Loads the grids, which never change. */
-  record LoadGrids() implements Change {}
+  /** Loads one part of the roll, which then never changes. */
+  record LoadRoll(int part) implements Change {}
 
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}

@@ -24,16 +24,19 @@ public record View(Shape shape, long key) {
     RARE_FORK,
     /** The number of tags on a bunch of items, most of which the second store only repeats. */
     TAGS,
-    /** Every cell of a grid: so many rows from one shard that a gateway's notes go to a file. */
-    GRID
+    /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
+    ROLL
   }
 
   public static final View SCAN = new View(Shape.SCAN, 0);
+  public static final View ROLL = new View(Shape.ROLL, 0);
   public static final View BALANCES = new View(Shape.BALANCES, 0);
 
-  /** The deadline that it is sent with. A grid's client stops reading while a fault is injected. */
+  /**
+   * The deadline that it is sent with. The roll's reader stops reading while a fault is injected.
+   */
   public int deadlineSeconds() {
-    return shape == Shape.GRID ? 6 * Exchange.DEADLINE_SECONDS : Exchange.DEADLINE_SECONDS;
+    return shape == Shape.ROLL ? 6 * Exchange.DEADLINE_SECONDS : Exchange.DEADLINE_SECONDS;
   }
 
   public String describe() {

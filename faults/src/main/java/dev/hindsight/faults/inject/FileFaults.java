@@ -76,7 +76,6 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
     workload
         .transfers()
         .readThrough(
-            random,
             () -> {
               String detail = "";
               if (damages) {

@@ -4,7 +4,7 @@ import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.load.Recorder.Repeat;
-import dev.hindsight.faults.model.Grids;
+import dev.hindsight.faults.model.Roll;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,7 +32,7 @@ public final class Transfers {
   private final Gateways gateways;
   private final Recorder recorder;
   private final IntFunction<Change.Range> freshEntries;
-  private boolean hasGrids;
+  private int partsLoaded;
 
   Transfers(Gateways gateways, Recorder recorder, IntFunction<Change.Range> freshEntries) {
     this.gateways = gateways;
@@ -54,15 +54,12 @@ public final class Transfers {
   }
 
   /** Has each gateway stream long answers, and holds them up midway for the interruption. */
-  public void readThrough(SplittableRandom random, Interruption interruption)
-      throws IOException, InterruptedException {
-    if (!hasGrids) {
-      recorder.prepare(new Change.LoadGrids());
-      hasGrids = true;
+  public void readThrough(Interruption interruption) throws IOException, InterruptedException {
+    for (; partsLoaded < Roll.PARTS; partsLoaded++) {
+      recorder.prepare(new Change.LoadRoll(partsLoaded));
     }
     List<Integer> inUse = gateways.inUse();
     int count = ANSWERS_PER_GATEWAY * inUse.size();
-    int first = random.nextInt(Grids.COUNT);
     CountDownLatch over = new CountDownLatch(1);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -70,14 +67,13 @@ public final class Transfers {
             Stream.generate(() -> new CountDownLatch(1)).limit(count).toList();
         for (int index = 0; index < count; index++) {
           int gateway = inUse.get(index % inUse.size());
-          View view = new View(View.Shape.GRID, (first + index) % Grids.COUNT);
           CountDownLatch reached = midway.get(index);
           threads.submit(
               () -> {
                 try {
                   return recorder.read(
                       gateway,
-                      view,
+                      View.ROLL,
                       Mode.UNCACHED,
                       row -> {
                         if (row == ROWS_BEFORE_FAULT) {

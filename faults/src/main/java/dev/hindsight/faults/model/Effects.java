@@ -38,12 +38,7 @@ public final class Effects {
           effects.add(Tags.viewOf(item), Digest.ofNumber(Tags.AT_FIRST));
         }
       }
-      case Change.LoadGrids _ -> {
-        Digest cells = Grids.answer();
-        for (int grid = 0; grid < Grids.COUNT; grid++) {
-          effects.add(new View(Shape.GRID, grid), cells);
-        }
-      }
+      case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
       case Change.Retag(int gaining, _) -> effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
       case Change.Swap(Range added, Range removed) -> {
         effects.entries(added, 1);
@@ -73,7 +68,7 @@ public final class Effects {
       case Change.Enlist(int group) -> List.of(group);
       case Change.Setup _,
           Change.LoadFixtures _,
-          Change.LoadGrids _,
+          Change.LoadRoll _,
           Change.Retag _,
           Change.Swap _,
           Change.Load _,
@@ -85,7 +80,7 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, GRID -> Digest.ofRow(row);
+      case JOIN, PARTS, ENTRY, SCAN, ROLL -> Digest.ofRow(row);
       case COUNT, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
       case BALANCES -> {
         int comma = row.indexOf(',');

@@ -61,7 +61,7 @@ public final class Requests {
       case CELL ->
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
       case TAGS -> expand(Tags.query(key));
-      case GRID -> expand(Grids.query(key));
+      case ROLL -> expand(Roll.QUERY);
       case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
       case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));
     };
@@ -82,7 +82,8 @@ public final class Requests {
               (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
                   + ("INSERT DATA " + block(with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
-          case Change.LoadGrids _ -> lines(with(receipt, grids()));
+          case Change.LoadRoll(int part) ->
+              lines(with(receipt, Roll.triples(part).map(triple -> quad(0, triple)).toList()));
           case Change.Retag(int gaining, int losing) ->
               "DELETE DATA %s; INSERT DATA %s"
                   .formatted(
@@ -160,14 +161,6 @@ public final class Requests {
     for (int item = 0; item < Tags.ITEMS; item++) {
       Tags.inFirstStore(item).forEach(triple -> quads.add(quad(0, triple)));
       quads.add(quad(1, Tags.repeated(item)));
-    }
-    return quads;
-  }
-
-  private List<Quad> grids() {
-    List<Quad> quads = new ArrayList<>();
-    for (int grid = 0; grid < Grids.COUNT; grid++) {
-      Grids.triples(grid).forEach(triple -> quads.add(quad(0, triple)));
     }
     return quads;
   }
