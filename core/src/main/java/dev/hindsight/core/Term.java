@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public final class Term implements Comparable<Term> {
   public static final Term FALSE = of(TermKind.BOOLEAN, "false");
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(?:-[a-zA-Z0-9]++)*+");
 
   private final byte[] bytes;
 
@@ -61,6 +63,11 @@ public final class Term implements Comparable<Term> {
   /** A tagged string. The tag takes the case that BCP 47 recommends, so case never matters. */
   public static Term language(String text, String tag) {
     return of(TermKind.LANGUAGE, conventionalCase(tag) + '\0' + text);
+  }
+
+  /** Whether the syntaxes of RDF and SPARQL can write this as a language tag. */
+  public static boolean isLanguageTag(String tag) {
+    return LANGUAGE_TAG.matcher(tag).matches();
   }
 
   public static Term typed(String lexical, String datatype) {

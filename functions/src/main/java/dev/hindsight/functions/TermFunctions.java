@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
 import org.apache.jena.rfc3986.RFC3986;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that take terms apart and build them. Null stands for an error. */
 final class TermFunctions {
-  private static final Pattern LANGUAGE_TAG = Pattern.compile("[a-zA-Z]++(?:-[a-zA-Z0-9]++)*+");
-
   private TermFunctions() {}
 
   static @Nullable Term language(Term term) {
@@ -69,7 +66,7 @@ final class TermFunctions {
   static @Nullable Term tagged(Term text, Term tag) {
     return text.kind() == TermKind.STRING
             && tag.kind() == TermKind.STRING
-            && LANGUAGE_TAG.matcher(tag.text()).matches()
+            && Term.isLanguageTag(tag.text())
         ? Term.language(text.text(), tag.text())
         : null;
   }

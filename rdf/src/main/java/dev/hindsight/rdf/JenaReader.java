@@ -1,16 +1,10 @@
 package dev.hindsight.rdf;
 
-import com.apicatalog.jsonld.JsonLdOptions;
-import com.apicatalog.jsonld.document.JsonDocument;
-import com.apicatalog.jsonld.uri.UriValidationPolicy;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
-import jakarta.json.Json;
-import jakarta.json.stream.JsonParser;
-import jakarta.json.stream.JsonParsingException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -21,7 +15,6 @@ import org.apache.jena.irix.IRIxResolver;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFLanguages;
 import org.apache.jena.riot.RDFParserRegistry;
-import org.apache.jena.riot.lang.LangJSONLD11;
 import org.apache.jena.riot.system.ErrorHandler;
 import org.apache.jena.riot.system.ParserProfileStd;
 import org.apache.jena.riot.system.PrefixMapFactory;
@@ -32,7 +25,9 @@ import org.apache.jena.sparql.util.Context;
 import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the syntaxes that cannot be cut at lines, with Jena's parsers, on the calling thread. */
+/**
+ * Reads the syntaxes that cannot be cut at lines, with libraries' parsers, on the calling thread.
+ */
 final class JenaReader extends StreamRDFBase implements ErrorHandler {
   /** Jena holds a whole statement in memory, and the whole of a JSON-LD document. */
   private static final int MAX_HELD_BYTES = 64 << 20;
@@ -58,15 +53,19 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
   }
 
   void read(InputStream input) {
-    Lang language = RDFLanguages.contentTypeToLang(document.syntax().mediaType());
-    Context context = new Context();
-    if (document.syntax() == Syntax.JSON_LD) {
-      context.set(LangJSONLD11.JSONLD_OPTIONS, jsonLdOptions());
-    }
+    InputStream text = new CheckedInput(input);
     try {
-      RDFParserRegistry.getFactory(language)
-          .create(language, new Profile(context))
-          .read(checked(input), document.base(), language.getContentType(), this, context);
+      if (document.syntax() == Syntax.JSON_LD) {
+        new JsonLdParser(document, contexts, this::emit).parse(text.readAllBytes());
+      } else {
+        Lang language = RDFLanguages.contentTypeToLang(document.syntax().mediaType());
+        Context context = new Context();
+        RDFParserRegistry.getFactory(language)
+            .create(language, new Profile(context))
+            .read(text, document.base(), language.getContentType(), this, context);
+      }
+    } catch (HindsightException ours) {
+      fail(ours);
     } catch (IOException | RuntimeException other) {
       fail(ErrorCode.BAD_DATA, statementLine, 0, String.valueOf(other.getMessage()));
     } catch (StackOverflowError _) {
@@ -75,47 +74,6 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
     if (failure != null) {
       throw failure;
     }
-  }
-
-  private InputStream checked(InputStream input) throws IOException {
-    InputStream text = new CheckedInput(input);
-    if (document.syntax() != Syntax.JSON_LD) {
-      return text;
-    }
-    // The JSON-LD library would ignore whatever follows the first value.
-    byte[] whole = text.readAllBytes();
-    if (whole.length == 0) {
-      fatal("the document is empty", 1, 0);
-    }
-    try (JsonParser json = Json.createParser(new ByteArrayInputStream(whole))) {
-      while (json.hasNext()) {
-        JsonParser.Event event = json.next();
-        if ((event == JsonParser.Event.VALUE_STRING || event == JsonParser.Event.KEY_NAME)
-            && json.getString()
-                .codePoints()
-                .anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-          fatal("an escape names no Unicode character", json.getLocation().getLineNumber(), 0);
-        }
-      }
-    } catch (JsonParsingException bad) {
-      fatal(String.valueOf(bad.getMessage()), bad.getLocation().getLineNumber(), 0);
-    }
-    return new ByteArrayInputStream(whole);
-  }
-
-  private JsonLdOptions jsonLdOptions() {
-    JsonLdOptions options =
-        new JsonLdOptions(
-            (address, _) -> {
-              try (InputStream context = contexts.apply(address)) {
-                return JsonDocument.of(context);
-              } catch (IOException | HindsightException refused) {
-                throw fail(HindsightException.of(refused));
-              }
-            });
-    // Otherwise a statement with a bad IRI would be dropped without a word.
-    options.setUriValidation(UriValidationPolicy.None);
-    return options;
   }
 
   @Override
@@ -129,22 +87,35 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
   }
 
   private void emit(Triple triple, @Nullable Node graph) {
+    emit(
+        Nodes.term(triple.getSubject()),
+        Nodes.term(triple.getPredicate()),
+        Nodes.term(triple.getObject()),
+        graph == null ? null : Nodes.term(graph));
+  }
+
+  private void emit(Term subject, Term predicate, Term object, @Nullable Term graph) {
     heldBytes = 0;
-    Slice subject = encode(triple.getSubject(), 0);
-    Slice predicate = encode(triple.getPredicate(), 1);
     if (subject.kind().isLiteral() || predicate.kind() != TermKind.IRI) {
-      throw fail(ErrorCode.BAD_DATA, statementLine, 0, "not an RDF triple: " + triple);
+      throw fail(
+          ErrorCode.BAD_DATA,
+          statementLine,
+          0,
+          "not an RDF triple: " + subject + " " + predicate + " " + object);
     }
-    Slice object = encode(triple.getObject(), 2);
     try {
-      sink.accept(subject, predicate, object, graph == null ? null : encode(graph, 3));
+      sink.accept(
+          checked(subject, 0),
+          checked(predicate, 1),
+          checked(object, 2),
+          graph == null ? null : checked(graph, 3));
     } catch (RuntimeException refused) {
       throw fail(HindsightException.of(refused));
     }
   }
 
-  private Slice encode(Node node, int place) {
-    Slice term = terms[place].set(Nodes.term(node));
+  private Slice checked(Term given, int place) {
+    Slice term = terms[place].set(given);
     String problem = TermRules.problem(term);
     if (problem != null) {
       throw fail(ErrorCode.BAD_DATA, statementLine, 0, problem);
@@ -192,12 +163,18 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
           /* strictMode= */ true);
     }
 
-    /** Resolving is most of Jena's work, and changes no absolute IRI that has no dot segment. */
+    /** Jena would take the dot segments out of an absolute IRI, which makes it another term. */
     @Override
     public String resolveIRI(String iri, long line, long column) {
-      boolean absolute =
-          iri.startsWith("http://") || iri.startsWith("https://") || iri.startsWith("urn:");
-      return absolute && !iri.contains("/.") ? iri : super.resolveIRI(iri, line, column);
+      return TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
+    }
+
+    /** Jena would read {@code <_:label>} as the blank node that has this label in any store. */
+    @Override
+    public Node createURI(String iri, long line, long column) {
+      return iri.startsWith("_:")
+          ? createBlankNode(null, iri.substring("_:".length()), line, column)
+          : super.createURI(iri, line, column);
     }
 
     @Override

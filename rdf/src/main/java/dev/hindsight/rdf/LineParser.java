@@ -33,6 +33,7 @@ final class LineParser {
   private record Qualifier(byte[] source, byte[] encoded) {}
 
   private final boolean quads;
+  private final boolean restoring;
   private final byte[] blankPrefix;
   private final QuadSink sink;
   private final Slice subject = new Slice();
@@ -43,8 +44,9 @@ final class LineParser {
   private byte[] input = {};
   private int at;
 
-  LineParser(boolean quads, String blankPrefix, QuadSink sink) {
-    this.quads = quads;
+  LineParser(Document document, String blankPrefix, QuadSink sink) {
+    quads = document.syntax() == Syntax.N_QUADS;
+    restoring = document.keepsLabels();
     this.blankPrefix = Term.blank(blankPrefix).bytes();
     this.sink = sink;
   }
@@ -151,10 +153,29 @@ final class LineParser {
     while (input[at - 1] == '.') {
       at--;
     }
-    if (at == start) {
+    int end = restoring ? asBackedUp() : at;
+    if (end == start) {
       throw expected("a blank node's label");
     }
-    prefixed(into, blankPrefix, start, at);
+    prefixed(into, blankPrefix, start, end);
+  }
+
+  /**
+   * Passes the rest of a label or a tag that has characters outside the grammar, and returns where
+   * its text ends. Earlier versions stored such terms, and their backups must restore.
+   */
+  private int asBackedUp() throws BadLine {
+    int dots = at;
+    while (input[dots] == '.') {
+      dots++;
+    }
+    if (endsLine(input[dots])
+        || (dots > at && input[dots] == '#')
+        || " \t<\"".indexOf(input[dots]) >= 0) {
+      return at;
+    }
+    at--;
+    return unescapeUpTo(' ');
   }
 
   private static boolean isLabelByte(byte unit) {
@@ -185,6 +206,12 @@ final class LineParser {
 
   private byte[] language() throws BadLine {
     int start = at;
+    if (restoring) {
+      do {
+        at++;
+      } while (TermRules.isLetter(input[at]) || TermRules.isDigit(input[at]) || input[at] == '-');
+      return qualifier(start, asBackedUp());
+    }
     do {
       int part = ++at;
       while (TermRules.isLetter(input[at]) || (part > start + 1 && TermRules.isDigit(input[at]))) {

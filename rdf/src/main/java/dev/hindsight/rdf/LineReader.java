@@ -62,7 +62,7 @@ final class LineReader {
   }
 
   private void work(Block block, QuadSink sink) {
-    LineParser parser = new LineParser(document.syntax() == Syntax.N_QUADS, blankPrefix, sink);
+    LineParser parser = new LineParser(document, blankPrefix, sink);
     try {
       do {
         parse(block, parser);

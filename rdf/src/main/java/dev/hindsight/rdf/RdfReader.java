@@ -9,8 +9,11 @@ import java.net.URI;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.xz.XZUtils;
+import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
 /**
@@ -21,6 +24,9 @@ import org.apache.commons.io.input.BOMInputStream;
  */
 public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int SIGNATURE_BYTES = 6;
+
+  private static final class UnknownPacking extends IOException {}
 
   /**
    * Reads a document to its end. Each sink is used by one thread at a time, and some may get
@@ -40,17 +46,25 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
             new JenaReader(document, sinks.getFirst(), contexts)
                 .read(BOMInputStream.builder().setInputStream(plain).get());
       }
+    } catch (UnknownPacking _) {
+      throw document.failure(
+          ErrorCode.BAD_DATA, 0, 0, "zip, xz and zstd are not read; unpack the file, or use gzip");
     } catch (IOException failure) {
       throw unreadable(document, failure);
     }
   }
 
   /** Undoes gzip or bzip2, with all the members of joined archives. */
-  public static InputStream decompressed(InputStream stream) throws IOException {
+  private static InputStream decompressed(InputStream stream) throws IOException {
     InputStream buffered = new BufferedInputStream(stream, BUFFER_BYTES);
-    buffered.mark(3);
-    byte[] start = buffered.readNBytes(3);
+    buffered.mark(SIGNATURE_BYTES);
+    byte[] start = buffered.readNBytes(SIGNATURE_BYTES);
     buffered.reset();
+    if (ZipArchiveInputStream.matches(start, start.length)
+        || XZUtils.matches(start, start.length)
+        || ZstdUtils.matches(start, start.length)) {
+      throw new UnknownPacking();
+    }
     if (GzipCompressorInputStream.matches(start, start.length)) {
       return GzipCompressorInputStream.builder()
           .setInputStream(buffered)

@@ -32,6 +32,7 @@ public final class TermRules {
     return switch (term.kind()) {
       case IRI -> iriProblem(term.array(), term.offset() + 1, term.end());
       case TYPED -> iriProblem(term.array(), term.offset() + 1, term.textOffset() - 1);
+      case LANGUAGE -> Term.isLanguageTag(term.qualifier()) ? null : badLanguage(term.qualifier());
       default -> null;
     };
   }
@@ -48,6 +49,16 @@ public final class TermRules {
       throw new HindsightException(ErrorCode.BAD_REQUEST, problem);
     }
     return term;
+  }
+
+  /** Whether an IRI has a scheme. Such a one is kept as it is written. */
+  public static boolean isAbsolute(String iri) {
+    byte[] scheme = iri.substring(0, iri.indexOf(':') + 1).getBytes(UTF_8);
+    return hasScheme(scheme, 0, scheme.length);
+  }
+
+  static String badLanguage(String tag) {
+    return "'%.40s' is not a language tag, such as en or en-GB".formatted(tag);
   }
 
   static boolean isIriByte(byte unit) {

@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -281,5 +283,66 @@ class RdfReaderTest {
         assertEquals(ErrorCode.BAD_DATA, refused.code(), refused.getMessage());
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"en_US", "en US", "en-", "1"})
+  void aLanguageTagThatNoExportCouldWriteIsRefused(String tag) {
+    String xml = XML.formatted("a").replace("<x:p>", "<x:p xml:lang='" + tag + "'>");
+    assertTrue(failure(xml, Syntax.RDF_XML).contains("is not a language tag"));
+    String json = "{\"@context\": {\"@language\": \"" + tag + "\"}, \"urn:p\": \"a\"}";
+    assertTrue(failure(json, Syntax.JSON_LD).contains("is not a language tag"));
+  }
+
+  @Test
+  void aBackupRestoresTheTagsAndLabelsThatEarlierVersionsStored() {
+    String text =
+        "_:a/\\u0022b <urn:p> \"x\"@en\\u0020us <urn:g> .\n_:c <urn:p> \"y\"@en-GB.\n_:d <urn:p> _:e.\n";
+    Term predicate = Term.iri("urn:p");
+    assertEquals(
+        List.of(
+            List.of(Term.blank("a/\"b"), predicate, Term.language("x", "en us"), Term.iri("urn:g")),
+            List.of(Term.blank("c"), predicate, Term.language("y", "en-GB")),
+            List.of(Term.blank("d"), predicate, Term.blank("e"))),
+        read(text.getBytes(UTF_8), new Document("backup", Syntax.N_QUADS, null, null, true)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TURTLE", "RDF_XML"})
+  void aFileCannotNameABlankNodeThatIsStored(Syntax syntax) {
+    String text = oneTriple(syntax).replace("urn:a", "_:stored");
+    assertNotEquals(read(text, syntax), read(text, syntax));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"N_TRIPLES", "TURTLE", "JSON_LD"})
+  void anAbsoluteIriIsKeptAsWritten(Syntax syntax) {
+    byte[] file = oneTriple(syntax).replace("urn:a", "http://e/a/../b").getBytes(UTF_8);
+    assertEquals(
+        Term.iri("http://e/a/../b"),
+        read(file, new Document("drugs", syntax, "http://base/", null)).getFirst().getFirst());
+  }
+
+  @Test
+  void jsonLdThatWouldLoseStatementsIsRefused() {
+    assertTrue(
+        failure("{\"urn:p\": 1,\n\"urn:p\": 2}", Syntax.JSON_LD).startsWith("drugs, line 2"));
+    assertTrue(failure("[{\"name\": \"aspirin\"}]", Syntax.JSON_LD).contains("no @context"));
+    assertEquals(List.of(), read("{\"@graph\": []}", Syntax.JSON_LD));
+    assertEquals(2, read("{\"urn:p\": {\"urn:p\": 1}, \"note\": 2}", Syntax.JSON_LD).size());
+  }
+
+  @Test
+  void aZipFileIsNamedAndNoneOfItsLinesLoad() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(packed)) {
+      zip.putNextEntry(new ZipEntry("drugs.nt"));
+      zip.write(TRIPLE.getBytes(UTF_8));
+    }
+    Document skipping = new Document("drugs", Syntax.N_TRIPLES, null, _ -> {});
+    assertTrue(
+        assertThrows(HindsightException.class, () -> read(packed.toByteArray(), skipping))
+            .getMessage()
+            .contains("unpack"));
   }
 }

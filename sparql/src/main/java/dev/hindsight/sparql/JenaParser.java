@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.Nodes;
+import dev.hindsight.rdf.TermRules;
 import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -133,6 +134,12 @@ final class JenaParser extends SPARQLParser11 {
   protected int getAggregateDepth() {
     return super.getAggregateDepth()
         - (enclosing.isEmpty() ? 0 : enclosing.getFirst().aggregateDepth);
+  }
+
+  // Jena would take the dot segments out of an absolute IRI, which makes it another term.
+  @Override
+  protected String resolveIRI(String iri, int line, int column) {
+    return TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
   }
 
   // Jena would read <_:label> as a blank node of the data.

@@ -190,7 +190,7 @@ final class Lexer {
   /** An IRI in angle brackets, or else the mark that starts a comparison. */
   private Token angle() {
     int open = end++;
-    boolean dotSegment = false;
+
     for (int i = end; ; i++) {
       char next = at(i);
       if (next == '>') {
@@ -199,7 +199,7 @@ final class Lexer {
             text.startsWith("http://", open + 1)
                 || text.startsWith("https://", open + 1)
                 || text.startsWith("urn:", open + 1);
-        return absolute && !dotSegment ? Token.IRI : Token.OTHER;
+        return absolute ? Token.IRI : Token.OTHER;
       }
       if (next == '\\' || next > '~') {
         return Token.UNKNOWN;
@@ -212,7 +212,6 @@ final class Lexer {
           || (next >= '{' && next <= '}')) {
         return Token.OTHER;
       }
-      dotSegment |= next == '.' && (at(i - 1) == '/' || at(i - 1) == ':');
     }
   }
 

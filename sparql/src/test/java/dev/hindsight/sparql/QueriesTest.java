@@ -222,4 +222,17 @@ class QueriesTest {
         ErrorCode.UNSUPPORTED,
         assertThrows(HindsightException.class, () -> Queries.parse(remote, null)).code());
   }
+
+  @Test
+  void anAbsoluteIriIsKeptAsWrittenAndARelativeOneIsResolved() {
+    for (String written : List.of("<http://e/a/../b>", "<tag:a/./b>", "<../b>", "e:b")) {
+      String expected =
+          written.equals("<../b>")
+              ? "<http://base/b>"
+              : written.equals("e:b") ? "<http://e/a/../b>" : written;
+      String text = "PREFIX e: <http://e/a/../> ASK { " + written + " <urn:p> ?o }";
+      assertEquals(
+          expected, Queries.parseInFull(text, "http://base/a/").parameters()[0].toString());
+    }
+  }
 }

@@ -82,6 +82,8 @@ final class Suite {
     return RDFParser.source(new ByteArrayInputStream(requireNonNull(files.get(iri), iri)))
         .lang(RDFLanguages.filenameToLang(iri))
         .base(iri)
+        // Jena would normalise the IRIs that this file spells oddly on purpose.
+        .resolveURIs(!iri.endsWith("/normalization-02.ttl"))
         .toModel();
   }
 

@@ -1,0 +1,165 @@
+package dev.hindsight.rdf;
+
+import com.apicatalog.jsonld.JsonLd;
+import com.apicatalog.jsonld.JsonLdError;
+import com.apicatalog.jsonld.JsonLdErrorCode;
+import com.apicatalog.jsonld.JsonLdOptions;
+import com.apicatalog.jsonld.document.JsonDocument;
+import com.apicatalog.jsonld.lang.Keywords;
+import com.apicatalog.jsonld.lang.LanguageTag;
+import com.apicatalog.jsonld.processor.ToRdfProcessor;
+import com.apicatalog.jsonld.uri.UriValidationPolicy;
+import com.apicatalog.rdf.api.RdfQuadConsumer;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import jakarta.json.Json;
+import jakarta.json.JsonArray;
+import jakarta.json.JsonObject;
+import jakarta.json.JsonString;
+import jakarta.json.JsonValue;
+import jakarta.json.stream.JsonParser;
+import jakarta.json.stream.JsonParsingException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Parses JSON-LD with Titanium, and refuses the statements that it would drop without a word. */
+final class JsonLdParser implements RdfQuadConsumer {
+  /** Takes one statement. The graph is null if it names none. */
+  interface Statements {
+    void accept(Term subject, Term predicate, Term object, @Nullable Term graph);
+  }
+
+  private final Document document;
+  private final Statements statements;
+  private final JsonLdOptions options;
+  private final String blankPrefix = BlankLabels.freshPrefix();
+
+  JsonLdParser(Document document, Function<URI, InputStream> contexts, Statements statements) {
+    this.document = document;
+    this.statements = statements;
+    options =
+        new JsonLdOptions(
+            (address, _) -> {
+              try (InputStream context = contexts.apply(address)) {
+                return JsonDocument.of(context);
+              } catch (IOException unreadable) {
+                throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
+              }
+            });
+    // Otherwise a statement with a bad IRI would be dropped.
+    options.setUriValidation(UriValidationPolicy.None);
+    if (document.base() != null) {
+      options.setBase(URI.create(document.base()));
+    }
+  }
+
+  void parse(byte[] text) {
+    checkJson(text);
+    try {
+      JsonDocument json = JsonDocument.of(new ByteArrayInputStream(text));
+      JsonArray expanded = JsonLd.expand(json).options(options).get();
+      if (expanded.isEmpty()) {
+        // Plain JSON expands to nothing, so a PUT of it would empty its graph.
+        JsonLd.expand(json)
+            .options(options)
+            .undefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail)
+            .get();
+      }
+      checkLanguages(expanded);
+      ToRdfProcessor.toRdf(this, expanded, options);
+    } catch (JsonLdError problem) {
+      throw bad(
+          0,
+          problem.getCode() == JsonLdErrorCode.UNDEFINED_TERM
+              ? "it holds no statement, since no @context defines its keys"
+              : String.valueOf(problem.getMessage()));
+    }
+  }
+
+  /** The library reads only the first value, and of two members with one name, only the last. */
+  private void checkJson(byte[] text) {
+    if (text.length == 0) {
+      throw bad(1, "the document is empty");
+    }
+    Deque<Set<String>> names = new ArrayDeque<>();
+    try (JsonParser json = Json.createParser(new ByteArrayInputStream(text))) {
+      while (json.hasNext()) {
+        switch (json.next()) {
+          case START_OBJECT -> names.push(new HashSet<>());
+          case END_OBJECT -> names.pop();
+          case VALUE_STRING -> string(json);
+          case KEY_NAME -> {
+            if (!names.element().add(string(json))) {
+              throw bad(
+                  json.getLocation().getLineNumber(),
+                  "the key \"" + json.getString() + "\" is given twice; put its values in a list");
+            }
+          }
+          default -> {}
+        }
+      }
+    } catch (JsonParsingException problem) {
+      throw bad(problem.getLocation().getLineNumber(), String.valueOf(problem.getMessage()));
+    }
+  }
+
+  private String string(JsonParser json) {
+    String text = json.getString();
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw bad(json.getLocation().getLineNumber(), "an escape names no Unicode character");
+    }
+    return text;
+  }
+
+  private void checkLanguages(JsonValue expanded) {
+    if (expanded instanceof JsonArray array) {
+      array.forEach(this::checkLanguages);
+    } else if (expanded instanceof JsonObject object) {
+      if (!object.containsKey(Keywords.VALUE)) {
+        object.values().forEach(this::checkLanguages);
+      } else if (object.get(Keywords.LANGUAGE) instanceof JsonString tag
+          && !LanguageTag.isWellFormed(tag.getString())) {
+        throw bad(0, TermRules.badLanguage(tag.getString()));
+      }
+    }
+  }
+
+  @Override
+  public RdfQuadConsumer quad(
+      String subject,
+      String predicate,
+      String object,
+      @Nullable String datatype,
+      @Nullable String language,
+      @Nullable String direction,
+      @Nullable String graph) {
+    statements.accept(
+        resource(subject),
+        resource(predicate),
+        language != null
+            ? Term.language(object, language)
+            : datatype != null ? Term.typed(object, datatype) : resource(object),
+        graph == null ? null : resource(graph));
+    return this;
+  }
+
+  /** The library has replaced the document's own labels with a letter and a number. */
+  private Term resource(String name) {
+    return RdfQuadConsumer.isBlank(name)
+        ? Term.blank(blankPrefix + name.substring("_:".length()))
+        : Term.iri(name);
+  }
+
+  private HindsightException bad(long line, String problem) {
+    return document.failure(ErrorCode.BAD_DATA, line, 0, problem);
+  }
+}
