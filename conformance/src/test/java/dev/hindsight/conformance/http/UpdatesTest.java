@@ -100,6 +100,9 @@ class UpdatesTest extends OnSmallCluster {
       String version = keyed.update(update).ok().header("Hindsight-Version");
       assertEquals(version, keyed.update(update).ok().header("Hindsight-Version"));
       assertEquals("400 BAD_REQUEST", keyed.update("CLEAR ALL").problem());
+      assertEquals(
+          "400 BAD_REQUEST",
+          keyed.send("POST", "/update?store=b", "application/sparql-update", update).problem());
     }
     assertEquals(List.of("c,n,1,store:a"), client.quads());
   }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.jena.update.Update;
 
 /** Runs a SPARQL update as one serializable write. */
@@ -21,9 +23,16 @@ public final class Updates {
 
   /** Returns the version written. */
   public static long run(Call call, String text) {
-    Commits commits = new Commits(call, () -> text);
+    Commits commits = new Commits(call, () -> text + targetOf(call));
     Consumer<UpdateRun> operations = call.parse(text, () -> parse(text));
     return commits.unlessRepeated(() -> attempt(call, commits, operations));
+  }
+
+  /** The parameters that change what a text does. Keys that were stored with none still match. */
+  private static String targetOf(Call call) {
+    return Stream.of("store", "using-graph-uri", "using-named-graph-uri")
+        .flatMap(name -> call.parameters().all(name).stream().map(value -> "\n" + name + value))
+        .collect(Collectors.joining());
   }
 
   private static long attempt(Call call, Commits commits, Consumer<UpdateRun> operations) {
