@@ -60,6 +60,10 @@ run_hindsight() {
     tuning=${tuning/-XX:+UseZGC/}
     tuning=${tuning/-XX:+UseSerialGC/}
   fi
+  # In the C locale the JVM cannot read arguments or file names outside ASCII.
+  case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
+    C | POSIX) if [[ $OSTYPE == linux* ]]; then export LC_ALL=C.UTF-8; fi ;;
+  esac
   # The options are split into words on purpose.
   exec "$JAVA_HOME/bin/java" "@$lib/jvm.options" \
     -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 $tuning ${HINDSIGHT_JAVA_OPTIONS:-} \

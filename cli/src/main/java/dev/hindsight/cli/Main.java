@@ -21,6 +21,7 @@ import dev.hindsight.cli.node.NodeCommand;
 import dev.hindsight.faults.FaultsCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -58,6 +59,13 @@ public final class Main {
 
   /** Runs one command, and returns its exit status. */
   public static int run(String... arguments) {
+    // The JVM puts this character for each byte that the locale cannot decode.
+    if (Stream.of(arguments).anyMatch(argument -> argument.indexOf('\uFFFD') >= 0)) {
+      Usage.report(
+          Usage.error(
+              "an argument is not in the locale's encoding; use a UTF-8 locale, or --file"));
+      return USAGE_STATUS;
+    }
     CommandLine line = new CommandLine(new Main());
     List<Class<?>> commands =
         List.of(

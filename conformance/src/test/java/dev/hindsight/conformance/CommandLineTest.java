@@ -103,6 +103,7 @@ class CommandLineTest {
     Path unknown = Files.writeString(folder.resolve("drugs.dat"), "");
     Path empty = Files.writeString(folder.resolve("empty.nt"), "");
     failsWith("line 1", "query", url, "SELEKT");
+    failsWith("UTF-8 locale", "update", url, "INSERT DATA { <urn:a> <urn:p> 'caf\uFFFD' }");
     failsWith("either as TEXT or with --file", "query", url);
     failsWith(
         "no gateway answers",
