@@ -6,6 +6,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.wire.Loops;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP server on loopback with a handler of the test's own. */
 public final class TestServer implements AutoCloseable {
@@ -25,7 +27,15 @@ public final class TestServer implements AutoCloseable {
   private final HttpServer server;
 
   public TestServer(Consumer<Exchange> handler) {
-    server = new HttpServer(new InetSocketAddress("127.0.0.1", 0), loops, null, handler);
+    this(null, handler);
+  }
+
+  public TestServer(@Nullable SslContext tls, Consumer<Exchange> handler) {
+    server = new HttpServer(new InetSocketAddress("127.0.0.1", 0), loops, tls, handler);
+  }
+
+  public int port() {
+    return server.port();
   }
 
   public EventLoopGroup loops() {

@@ -4,10 +4,18 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
+import java.util.regex.Pattern;
 import org.apache.jena.util.SplitIRI;
+import org.apache.jena.vocabulary.RDF;
 
 /** RDF/XML, with one description for each triple. */
 final class XmlTriples implements TripleWriter {
+  /** A parser would refuse these as predicates, or number them. */
+  private static final Pattern SYNTAX_NAME =
+      Pattern.compile(
+          Pattern.quote(RDF.uri)
+              + "(RDF|ID|about|bagID|parseType|resource|nodeID|datatype|Description|li|aboutEach(Prefix)?)");
+
   private static final byte[] DATATYPE = Output.encode(" rdf:datatype=\"");
 
   @Override
@@ -20,7 +28,7 @@ final class XmlTriples implements TripleWriter {
   public void triple(Output out, Slice subject, Slice predicate, Slice object, boolean first) {
     String iri = predicate.text();
     int split = SplitIRI.splitXML10(iri);
-    if (split == iri.length()) {
+    if (split == iri.length() || SYNTAX_NAME.matcher(iri).matches()) {
       throw new HindsightException(
           ErrorCode.NOT_ACCEPTABLE,
           "RDF/XML cannot carry the predicate <" + iri + ">; ask for another format");

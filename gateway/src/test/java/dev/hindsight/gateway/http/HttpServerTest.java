@@ -10,6 +10,11 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.wire.Fiber;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -240,6 +245,35 @@ class HttpServerTest {
       assertEquals('H', socket.getInputStream().read());
       server.close();
       assertThrows(SocketException.class, () -> socket.getInputStream().readAllBytes());
+    }
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Its successor needs another library.
+  void overTlsSuchAnAnswerGetsNoGoodbyeThatWouldMakeItWhole() throws Exception {
+    SelfSignedCertificate certificate = new SelfSignedCertificate("localhost");
+    SslContext trusting =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(certificate.cert())
+            .build();
+    byte[] part = new byte[100];
+    TestServer server =
+        new TestServer(
+            SslContextBuilder.forServer(certificate.key(), certificate.cert()).build(),
+            exchange -> {
+              exchange.response().part(part, part.length);
+              exchange.await(new CompletableFuture<>());
+            });
+    try (Socket socket =
+        ((JdkSslContext) trusting)
+            .context()
+            .getSocketFactory()
+            .createSocket("127.0.0.1", server.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      assertEquals('H', socket.getInputStream().read());
+      server.close();
+      assertThrows(IOException.class, () -> socket.getInputStream().readAllBytes());
     }
   }
 

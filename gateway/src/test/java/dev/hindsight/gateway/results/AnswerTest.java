@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.TermTable;
@@ -217,5 +218,14 @@ class AnswerTest {
           expected,
           server.send(request).headers().firstValue("Content-Type").orElseThrow().split(";")[0]);
     }
+  }
+
+  @Test
+  void rdfXmlRefusesAPredicateThatWouldBeReadAsAnother() {
+    Slice subject = new Slice().set(SUBJECT);
+    Slice item = new Slice().set(Term.iri("http://www.w3.org/1999/02/22-rdf-syntax-ns#li"));
+    assertThrows(
+        HindsightException.class,
+        () -> new XmlTriples().triple(new Output(), subject, item, subject, true));
   }
 }
