@@ -13,10 +13,12 @@ import dev.hindsight.engine.Footprint;
 import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -197,7 +199,10 @@ public final class KeyFilters {
     HeldFilter held = new HeldFilter(keys);
     place.filters.set(shard.id(), held);
     bytes += held.bytes();
-    String node = shard.voters().get(ThreadLocalRandom.current().nextInt(shard.voters().size()));
+    List<String> copies = new ArrayList<>(shard.nodes());
+    Collections.shuffle(copies);
+    // Every gateway has its own built, so in cells the voters alone would do that for all.
+    String node = Collections.min(copies, Comparator.comparingInt(network::distance));
     network
         .call(
             node,

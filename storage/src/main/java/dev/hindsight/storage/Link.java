@@ -18,6 +18,9 @@ final class Link {
   /** A look-up misses the cache, and costs about as much as reading so many terms in order. */
   private static final int WALKED_PER_LOOK_UP = 2;
 
+  /** The same where it mostly misses the cache of pages too, twice. */
+  private static final int WALKED_PER_PAGED_LOOK_UP = 16;
+
   /** The number of terms in all earlier layers. */
   final int base;
 
@@ -84,11 +87,13 @@ final class Link {
 
   /** Earlier segments join the merge, unless they are so large that looking up is quicker. */
   private static void resolve(Numbering below, List<Segment> segments, List<Link> links) {
-    long most = WALKED_PER_LOOK_UP * segments.stream().mapToLong(Segment::termCount).sum();
+    long terms = segments.stream().mapToLong(Segment::termCount).sum();
     List<Segment> walked = new ArrayList<>();
     List<Layer> searched = new ArrayList<>();
     for (Layer layer : below.list()) {
-      if (layer instanceof Segment segment && segment.termCount() <= most) {
+      if (layer instanceof Segment segment
+          && segment.termCount()
+              <= terms * (segment.isPaged() ? WALKED_PER_PAGED_LOOK_UP : WALKED_PER_LOOK_UP)) {
         walked.add(segment);
       } else {
         searched.add(layer);

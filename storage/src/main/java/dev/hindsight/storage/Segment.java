@@ -101,6 +101,10 @@ final class Segment implements Layer {
     }
   }
 
+  boolean isPaged() {
+    return file instanceof PagedFile;
+  }
+
   /** See {@link SegmentBytes#retire}. */
   void retire() {
     file.retire();

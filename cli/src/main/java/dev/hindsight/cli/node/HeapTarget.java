@@ -15,12 +15,10 @@ public final class HeapTarget {
 
   private HeapTarget() {}
 
-  /** Follows the heap from now on. It does nothing under another collector. */
-  static void follow() {
-    follow(Long.MAX_VALUE);
-  }
-
-  /** The same, but from a limit of at most so many bytes. Left alone, ZGC fills its whole heap. */
+  /**
+   * Follows the heap from now on, from a limit of at most so many bytes. Left alone, ZGC fills its
+   * whole heap. It does nothing under another collector.
+   */
   public static void follow(long startBytes) {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals("ZGC Old Generation")) {

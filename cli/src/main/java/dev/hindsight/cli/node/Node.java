@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** A replica's data lies outside its heap, and needs the room that garbage would take. */
+  private static final long REPLICA_HEAP_BYTES = 192 << 20;
+
   private final ClusterConfig config;
   private final NodeConfig self;
   private final Secrets secrets;
@@ -86,7 +89,8 @@ public final class Node {
    */
   void run(Path data, int loops, boolean managed) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
-    HeapTarget.follow();
+    HeapTarget.follow(
+        self.roles().equals(List.of(Role.REPLICA)) ? REPLICA_HEAP_BYTES : Long.MAX_VALUE);
     Fiber.await(start(data, loops, managed));
   }
 
