@@ -68,7 +68,7 @@ public final class Footprint {
     }
   }
 
-  private void add(long region) {
+  public void add(long region) {
     tooLarge |= size == MAX_REGIONS;
     if (!tooLarge) {
       if (size == regions.length) {

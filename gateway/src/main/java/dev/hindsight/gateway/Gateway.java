@@ -8,6 +8,7 @@ import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.HeadStart;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
@@ -78,11 +79,13 @@ public final class Gateway implements AutoCloseable {
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
     keepCurrent(engine.keyFilters(), results, ledger);
+    HeadStart headStart = new HeadStart(results, ledger.isRelayed());
     Backend backend =
         new Backend(
             ledger,
             readiness::confirmBlank,
             results,
+            headStart,
             learner::predictedMicros,
             writer,
             new Tokens(ledger, settings.rootTokenHash()),
@@ -99,6 +102,7 @@ public final class Gateway implements AutoCloseable {
             () -> {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
+              all.putAll(headStart.metrics());
               all.put("hindsight_result_cache_hits_total", results.hits());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               return all;

@@ -29,6 +29,10 @@ final class Relays {
     return preferred.stream().filter(name -> !shunnedNanos.containsKey(name)).limit(most).toList();
   }
 
+  boolean isEmpty() {
+    return preferred.isEmpty();
+  }
+
   void shun(String relay) {
     shunnedNanos.put(relay, System.nanoTime());
   }

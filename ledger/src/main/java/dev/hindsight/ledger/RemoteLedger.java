@@ -48,6 +48,11 @@ final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public boolean isRelayed() {
+    return !relays.isEmpty();
+  }
+
+  @Override
   public @Nullable Catalog latest() {
     return snapshots.latest();
   }

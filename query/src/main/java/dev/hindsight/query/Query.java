@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline whether to skip all history
  * @param cache whether cached results or data may be used
  * @param transaction the update whose WHERE clause this is, if any
- * @param footprint where to note what the answer depends on, if it is to be cached
+ * @param footprint where to note what the answer depends on, if that is wanted
  * @param congestion where it waits before it asks a store that is overloaded
  */
 public record Query(
@@ -56,18 +56,19 @@ public record Query(
         Congestion.IGNORED);
   }
 
-  Query noting(Footprint reads) {
+  /** The same with an empty footprint, for {@link ResultCache#stillHolds}. */
+  public Query watched(Deadline until) {
     return new Query(
         shape,
         parameters,
         dataset,
         catalog,
         stores,
-        deadline,
+        until,
         baseline,
         cache,
         transaction,
-        reads,
+        new Footprint(),
         congestion);
   }
 

@@ -1,5 +1,7 @@
 package dev.hindsight.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Dataset;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCache implements QueryRunner {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  private static final int MAX_SHAPES = 10_000;
 
   private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
 
@@ -96,6 +100,9 @@ public final class ResultCache implements QueryRunner {
   /** A result is kept only from its second sighting on. */
   private final Sightings sightings = new Sightings();
 
+  private final Cache<String, Boolean> timeless =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
+
   private final LongAdder hits = new LongAdder();
   private @Nullable Catalog heard;
 
@@ -122,6 +129,26 @@ public final class ResultCache implements QueryRunner {
     return hits.sum();
   }
 
+  /** Whether a shape's answers depend on nothing but the data. */
+  public boolean canVouchFor(Shape shape) {
+    return timeless.get(shape.id(), _ -> Outline.of(shape).dependsOnDataAlone());
+  }
+
+  /**
+   * Whether the answer that a {@linkplain Query#watched watched} query has given here is provably
+   * its answer at a later snapshot too.
+   */
+  public boolean stillHolds(Query watched, Catalog later) {
+    Catalog then = watched.catalog();
+    Footprint footprint = requireNonNull(watched.footprint());
+    // A ledger that was rebuilt counts versions anew, but shares no summary with the old one.
+    return later == then
+        || (later.summary() == then.summary()
+            && later.version() >= then.version()
+            && !footprint.isTooLarge()
+            && clock.untouchedSince(footprint.regions(), then.version()));
+  }
+
   @Override
   public void run(Query query, ResultSink sink) {
     if (!query.cache() || query.baseline() || query.transaction() != null) {
@@ -137,6 +164,9 @@ public final class ResultCache implements QueryRunner {
         && clock.untouchedSince(entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
       hits.increment();
+      if (query.footprint() != null) {
+        Arrays.stream(entry.regions).forEach(query.footprint()::add);
+      }
       sink.plan(entry.plan, entry.source);
       if (entry.rows > 0) {
         sink.rows(entry.columns, entry.rows, entry);
@@ -149,10 +179,11 @@ public final class ResultCache implements QueryRunner {
   }
 
   private void fill(Key key, Query query, ResultSink sink) {
-    Footprint footprint = new Footprint();
+    Query watched = query.footprint() != null ? query : query.watched(query.deadline());
+    Footprint footprint = requireNonNull(watched.footprint());
     Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
-    next.run(query.noting(footprint), recorder);
-    if (!footprint.isTooLarge() && Outline.of(query.shape()).dependsOnDataAlone()) {
+    next.run(watched, recorder);
+    if (!footprint.isTooLarge() && canVouchFor(query.shape())) {
       entries.put(key, new Entry(recorder, footprint.regions(), query.catalog().version()));
     }
   }

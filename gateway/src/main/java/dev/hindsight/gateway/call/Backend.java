@@ -23,6 +23,7 @@ public record Backend(
     LedgerClient ledger,
     UnaryOperator<Catalog> confirmBlank,
     QueryRunner runner,
+    HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,
     Writer writer,
     Tokens tokens,

@@ -122,9 +122,29 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
-    Catalog fresh = exchange.await(backend.ledger().snapshot());
+    return adopt(backend.ledger().snapshot());
+  }
+
+  /** Waits for a snapshot that was asked for since this call arrived, and makes it its own. */
+  Catalog adopt(CompletableFuture<Catalog> snapshot) {
+    Catalog fresh = exchange.await(snapshot);
     catalog = fresh.isBlank() ? backend.confirmBlank().apply(fresh) : fresh;
     return catalog;
+  }
+
+  /** The query as if on an older catalog. Null if that refuses it, or this has a snapshot. */
+  @Nullable Query supposing(Catalog older, Supplier<Query> query) {
+    if (catalog != null) {
+      return null;
+    }
+    catalog = older;
+    try {
+      return query.get();
+    } catch (HindsightException _) {
+      return null;
+    } finally {
+      catalog = null;
+    }
   }
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */

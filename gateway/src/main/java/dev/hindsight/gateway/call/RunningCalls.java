@@ -19,6 +19,10 @@ public final class RunningCalls {
     calls.remove(call);
   }
 
+  int size() {
+    return calls.size();
+  }
+
   /** By id, oldest first: all for an administrator, and otherwise those of the same token. */
   public Map<String, Call> visibleTo(Call viewer) {
     boolean all = viewer.rights().admin() == Rights.ALL;

@@ -32,6 +32,7 @@ public abstract sealed class Answer implements ResultSink
   private @Nullable Output output;
   private int sendAtBytes = HELD_BYTES;
   private long count;
+  private Runnable beforeSending = () -> {};
 
   Answer(Exchange exchange, Format format) {
     this.exchange = exchange;
@@ -58,6 +59,11 @@ public abstract sealed class Answer implements ResultSink
     }
     count = 0;
     return true;
+  }
+
+  /** Sets what runs before a part leaves ahead of the end. It may throw to prevent that. */
+  public final void beforeSending(Runnable check) {
+    beforeSending = check;
   }
 
   /** The rows or triples so far. */
@@ -88,6 +94,7 @@ public abstract sealed class Answer implements ResultSink
     count++;
     if (out.length() >= sendAtBytes) {
       exchange.check();
+      beforeSending.run();
       response().part(out.bytes(), out.length());
       out.clear();
       sendAtBytes = PART_BYTES;

@@ -93,27 +93,32 @@ record SparqlRoutes(Learner learner) {
     ParsedQuery parsed = call.parse(text, () -> Queries.parse(text, null));
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
-    boolean runs = !explaining || call.parameters().flag("analyze");
-    Query query = runs ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
-    exchange
-        .response()
-        .header(Call.VERSION, query.catalog().version())
-        .header(SHAPE, parsed.shape().id());
-
     if (explaining) {
+      boolean runs = call.parameters().flag("analyze");
+      Query query = runs ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
+      label(call);
       exchange.response().json(200, learner.explain(query, runs));
       return;
     }
     try {
-      answer(call, parsed, query).finish();
+      answer(call, parsed, dataset).finish();
     } finally {
       logIfSlow(call);
     }
   }
 
-  private static Answer answer(Call call, ParsedQuery parsed, Query query) {
+  private static void label(Call call) {
+    call.exchange()
+        .response()
+        .header(Call.VERSION, call.catalog().version())
+        .header(SHAPE, call.shape());
+  }
+
+  private static Answer answer(Call call, ParsedQuery parsed, Dataset dataset) {
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
+      Query query = call.admit(parsed, dataset);
+      label(call);
       return Descriptions.answer(call, parsed, query);
     }
     boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
@@ -125,7 +130,13 @@ record SparqlRoutes(Learner learner) {
                 exchange,
                 format,
                 parsed.form() == ParsedQuery.Form.ASK ? null : parsed.variables());
-    call.backend().runner().run(query, answer);
+    if (call.backend().headStart().fill(call, () -> call.query(parsed, dataset, null), answer)) {
+      label(call);
+    } else {
+      Query query = call.admit(parsed, dataset);
+      label(call);
+      call.backend().runner().run(query, answer);
+    }
     return answer;
   }
 
