@@ -7,6 +7,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The bytes of commands, outcomes and commit lists. Commands are stored: never reuse a tag. */
@@ -79,6 +80,15 @@ final class Codec {
       case 8 -> new Command.Recall(in.string());
       default -> throw Decoder.malformed("unknown ledger command");
     };
+  }
+
+  /** Those up to the end of the input. */
+  static List<Command> commands(Decoder in) {
+    List<Command> commands = new ArrayList<>();
+    while (in.hasMore()) {
+      commands.add(command(in));
+    }
+    return commands;
   }
 
   static Encoder outcome(Encoder out, Outcome outcome) {

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Delivery<T> {
   private static final long FIRST_RETRY_MILLIS = 25;
 
-  /**
-   * Thousands of writes may be waiting for one slow leader. Their retries must not add to its work.
-   */
   private static final long LAST_RETRY_MILLIS = 250;
 
   private final Members members;
@@ -39,7 +36,7 @@ final class Delivery<T> {
   private long retryMillis = FIRST_RETRY_MILLIS;
   private long leftMillis;
   private int offers;
-  private boolean maybeTaken;
+
   private @Nullable Future<?> timer;
   private String lastFailure = "no reply in time";
 
@@ -63,22 +60,6 @@ final class Delivery<T> {
     return result;
   }
 
-  /** As {@link #run()}, but the first offer goes through a relay, which stands for any member. */
-  CompletableFuture<T> runThrough(Relays relays, String relay) {
-    Timers.run(
-        home,
-        () -> {
-          offerAfter(patienceMillis);
-          await(relay, relays.submit(relay, request, leftMillis));
-        });
-    return result;
-  }
-
-  /** Whether an offer that was not answered may have reached a member. Ask in a callback. */
-  boolean maybeTaken() {
-    return maybeTaken || !awaited.isEmpty();
-  }
-
   private void offer() {
     if (leftMillis <= 0) {
       result.completeExceptionally(
@@ -100,40 +81,37 @@ final class Delivery<T> {
       turn++;
     }
     String member = order.get(turn++ % order.size());
-    await(member, members.call(member, request, leftMillis));
-  }
 
-  private void await(String member, CompletableFuture<byte[]> call) {
     awaited.add(member);
     int offer = ++offers;
-    call.whenComplete(
-        (reply, failure) ->
-            Timers.run(
-                home,
-                () -> {
-                  awaited.remove(member);
-                  if (result.isDone()) {
-                    return;
-                  }
-                  try {
-                    if (failure == null) {
-                      if (order.contains(member)) {
-                        members.prefer(List.of(member));
+    members
+        .call(member, request, leftMillis)
+        .whenComplete(
+            (reply, failure) ->
+                Timers.run(
+                    home,
+                    () -> {
+                      awaited.remove(member);
+                      if (result.isDone()) {
+                        return;
                       }
-                      requireNonNull(timer).cancel(false);
-                      result.complete(reader.apply(new Decoder(reply)));
-                      return;
-                    }
-                    note(HindsightException.of(failure));
-                    if (offer == offers) {
-                      requireNonNull(timer).cancel(false);
-                      offerAfter(offer < order.size() ? 0 : backOff());
-                    }
-                  } catch (HindsightException refusal) {
-                    requireNonNull(timer).cancel(false);
-                    result.completeExceptionally(refusal);
-                  }
-                }));
+                      try {
+                        if (failure == null) {
+                          members.prefer(List.of(member));
+                          requireNonNull(timer).cancel(false);
+                          result.complete(reader.apply(new Decoder(reply)));
+                          return;
+                        }
+                        note(HindsightException.of(failure));
+                        if (offer == offers) {
+                          requireNonNull(timer).cancel(false);
+                          offerAfter(offer < order.size() ? 0 : backOff());
+                        }
+                      } catch (HindsightException refusal) {
+                        requireNonNull(timer).cancel(false);
+                        result.completeExceptionally(refusal);
+                      }
+                    }));
   }
 
   private long backOff() {
@@ -146,8 +124,7 @@ final class Delivery<T> {
   private void note(HindsightException failure) {
     lastFailure = failure.getMessage();
     switch (failure.code()) {
-      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN, INTERNAL -> maybeTaken = true;
-      case NOT_READY -> {}
+      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN, INTERNAL, NOT_READY -> {}
       default -> throw failure;
     }
   }

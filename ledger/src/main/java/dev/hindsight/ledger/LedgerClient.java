@@ -22,7 +22,10 @@ public interface LedgerClient extends AutoCloseable {
     return connect(network, members, List.of());
   }
 
-  /** A client that takes snapshots through the first of these {@link Relay}s that answers. */
+  /**
+   * A client that takes snapshots and sends commands through the first of these {@link Relay}s that
+   * answers.
+   */
   static LedgerClient connect(Network network, List<String> members, List<String> relays) {
     return new RemoteLedger(network, members, relays);
   }

@@ -128,7 +128,7 @@ final class Member implements AutoCloseable {
       case COMMITS -> answering(!cutOff).commits(in);
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {
-        machine.feed().learn(News.decode(in));
+        reads.learn(News.decode(in));
         yield CompletableFuture.completedFuture(new byte[0]);
       }
       case SUBMIT -> submit(in, request);
@@ -149,14 +149,22 @@ final class Member implements AutoCloseable {
       throw notReady(trusted ? "does not lead the ledger" : "is " + state());
     }
     // Decoding it here keeps out of the log anything that members could not apply.
-    Command command = Codec.command(in);
-    if (in.hasMore() || request.length > RemoteLedger.MAX_COMMAND_BYTES) {
+    List<Command> commands = Codec.commands(in);
+    if (request.length > RemoteLedger.MAX_COMMAND_BYTES) {
       throw Decoder.malformed("a command is too long");
     }
-    if (!trusted && !(command instanceof Command.Restore) && !(command instanceof Command.Open)) {
+    if (!trusted && !isBarrier(commands)) {
       throw notReady("is " + state());
     }
-    return proposer.propose(Arrays.copyOfRange(request, 1, request.length));
+    return commands.isEmpty()
+        ? CompletableFuture.completedFuture(new byte[0])
+        : proposer.propose(Arrays.copyOfRange(request, 1, request.length), commands.size());
+  }
+
+  private static boolean isBarrier(List<Command> commands) {
+    return commands.size() == 1
+        && (commands.getFirst() instanceof Command.Open
+            || commands.getFirst() instanceof Command.Restore);
   }
 
   private HindsightException notReady(String why) {
@@ -263,7 +271,7 @@ final class Member implements AutoCloseable {
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {
       tickedNanos = nowNanos;
-      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes());
+      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes(), 1);
     }
   }
 

@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The ledger's nodes as one caller reaches them. Thread-safe. */
 final class Members {
+  private static final long SPARE_AGAIN_NANOS = 1_000_000_000;
+
   private final Network network;
   private final List<String> names;
   private volatile List<String> preferred;
+  private volatile long sparedNanos = System.nanoTime() - SPARE_AGAIN_NANOS;
 
   Members(Network network, List<String> names) {
     if (names.isEmpty() || Set.copyOf(names).size() != names.size()) {
@@ -64,6 +67,15 @@ final class Members {
     if (!first.containsAll(order.subList(0, first.size()))) {
       preferred =
           order.stream().sorted(Comparator.comparing(name -> !first.contains(name))).toList();
+    }
+  }
+
+  /** Puts the leader last, once a second at most: if it is needed, one request finds that out. */
+  void spare(String leader) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sparedNanos >= SPARE_AGAIN_NANOS) {
+      sparedNanos = nowNanos;
+      prefer(names.stream().filter(name -> !name.equals(leader)).toList());
     }
   }
 

@@ -28,7 +28,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 final class Proposer implements AutoCloseable {
   static final int BATCH_BYTES = 512 << 10;
 
-  private static final int MAX_QUEUED_COMMANDS = 20_000;
+  private static final int MAX_QUEUED_BUNCHES = 20_000;
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final long LEARN_TIMEOUT_MILLIS = 2_000;
 
@@ -43,11 +43,21 @@ final class Proposer implements AutoCloseable {
   /** So many commands pay for an entry, so the next waits no longer than they take to come. */
   private static final int ENOUGH_COMMANDS = 32;
 
-  private record Waiting(byte[] command, CompletableFuture<byte[]> receipt) {}
+  /**
+   * A write takes about this many round trips anyway. Where those are slow, because members are far
+   * apart or busy, entries are spaced as widely.
+   */
+  private static final int ROUND_TRIPS_PER_ENTRY = 4;
 
-  private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COMMANDS);
+  private static final long MAX_FAR_PACE_NANOS = 30_000_000;
+
+  /** A bunch of so many commands, end to end. */
+  private record Waiting(byte[] commands, int count, CompletableFuture<byte[]> receipts) {}
+
+  private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BUNCHES);
   private final AtomicLong queuedBytes = new AtomicLong();
   private final ClientId clientId = ClientId.randomId();
+  private final UsualTime roundTrip = new UsualTime();
   private final RaftServer.Division raft;
   private final Members members;
   private final Feed feed;
@@ -63,16 +73,18 @@ final class Proposer implements AutoCloseable {
     thread.start();
   }
 
-  /** Takes an encoded command and gives an encoded {@link Receipt}. */
-  CompletableFuture<byte[]> propose(byte[] command) {
-    Waiting waiting = new Waiting(command, new CompletableFuture<>());
-    if (queuedBytes.addAndGet(command.length) > MAX_QUEUED_BYTES || !queue.offer(waiting)) {
-      queuedBytes.addAndGet(-command.length);
-      waiting.receipt.completeExceptionally(
+  /**
+   * Takes encoded commands, which go into one entry, and gives an encoded {@link Receipt} for each.
+   */
+  CompletableFuture<byte[]> propose(byte[] commands, int count) {
+    Waiting waiting = new Waiting(commands, count, new CompletableFuture<>());
+    if (queuedBytes.addAndGet(commands.length) > MAX_QUEUED_BYTES || !queue.offer(waiting)) {
+      queuedBytes.addAndGet(-commands.length);
+      waiting.receipts.completeExceptionally(
           new HindsightException(
               ErrorCode.OVERLOADED, "too many writes are waiting for the ledger"));
     }
-    return waiting.receipt;
+    return waiting.receipts;
   }
 
   private void run() {
@@ -82,16 +94,17 @@ final class Proposer implements AutoCloseable {
       try {
         batch.add(queue.take());
         long beganNanos = System.nanoTime();
-        int bytes = batch.getFirst().command.length;
+        int bytes = batch.getFirst().commands.length;
         for (Waiting next;
             bytes < BATCH_BYTES && (next = queue.poll()) != null;
-            bytes += next.command.length) {
+            bytes += next.commands.length) {
           batch.add(next);
         }
         queuedBytes.addAndGet(-bytes);
-        commit(batch, bytes);
+        int count = batch.stream().mapToInt(Waiting::count).sum();
+        commit(batch, count, bytes);
         if (bytes < BATCH_BYTES) {
-          long paceNanos = paceNanos(batch.size(), beganNanos - lastBeganNanos);
+          long paceNanos = paceNanos(count, beganNanos - lastBeganNanos);
           LockSupport.parkNanos(beganNanos + paceNanos - System.nanoTime());
         }
         lastBeganNanos = beganNanos;
@@ -101,22 +114,24 @@ final class Proposer implements AutoCloseable {
     }
     queue.forEach(
         waiting ->
-            waiting.receipt.completeExceptionally(
+            waiting.receipts.completeExceptionally(
                 new HindsightException(ErrorCode.NOT_READY, members.self() + " is stopping")));
   }
 
   /** The time from one entry to the next, if the last gathered so many commands in so long. */
-  private static long paceNanos(int commands, long gatheredNanos) {
-    return Math.min(
-        Math.min(MAX_PACE_NANOS, (commands - 1) * PACE_NANOS_PER_COMMAND),
-        gatheredNanos / commands * ENOUGH_COMMANDS);
+  private long paceNanos(int commands, long gatheredNanos) {
+    long near =
+        Math.min(
+            Math.min(MAX_PACE_NANOS, (commands - 1) * PACE_NANOS_PER_COMMAND),
+            gatheredNanos / commands * ENOUGH_COMMANDS);
+    long far = Math.min(commands - 1, ROUND_TRIPS_PER_ENTRY) * roundTrip.nanos();
+    return Math.max(near, Math.min(far, MAX_FAR_PACE_NANOS));
   }
 
-  private void commit(List<Waiting> batch, int bytes)
+  private void commit(List<Waiting> batch, int count, int bytes)
       throws IOException, InterruptedException, ExecutionException {
-    Encoder entry =
-        new Encoder(bytes + 16)
-            .list(batch, (out, waiting) -> out.raw(waiting.command, 0, waiting.command.length));
+    Encoder entry = new Encoder(bytes + 16).number(count);
+    batch.forEach(waiting -> entry.raw(waiting.commands, 0, waiting.commands.length));
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -141,11 +156,12 @@ final class Proposer implements AutoCloseable {
                 fail(batch, "no majority has heard of the commit");
                 return;
               }
-              for (int i = 0; i < batch.size(); i++) {
-                batch
-                    .get(i)
-                    .receipt
-                    .complete(Receipt.toBytes(reply.getLogIndex(), outcomes.get(i)));
+              int from = 0;
+              for (Waiting waiting : batch) {
+                waiting.receipts.complete(
+                    Receipt.toBytes(
+                        reply.getLogIndex(), outcomes.subList(from, from + waiting.count)));
+                from += waiting.count;
               }
             });
   }
@@ -158,6 +174,7 @@ final class Proposer implements AutoCloseable {
     if (missing.get() == 0) {
       known.complete(true);
     }
+    long beganNanos = System.nanoTime();
     byte[] request = news.encode(Request.LEARN.begin()).toBytes();
     for (String member : members.others()) {
       members
@@ -165,6 +182,7 @@ final class Proposer implements AutoCloseable {
           .whenComplete(
               (_, failure) -> {
                 if (failure == null && missing.decrementAndGet() == 0) {
+                  roundTrip.add(System.nanoTime() - beganNanos);
                   known.complete(true);
                 } else if (failure != null && spare.decrementAndGet() < 0) {
                   known.completeExceptionally(failure);
@@ -178,7 +196,7 @@ final class Proposer implements AutoCloseable {
     HindsightException failure =
         new HindsightException(
             ErrorCode.WRITE_OUTCOME_UNKNOWN, members.self() + " lost the ledger's lead: " + why);
-    batch.forEach(waiting -> waiting.receipt.completeExceptionally(failure));
+    batch.forEach(waiting -> waiting.receipts.completeExceptionally(failure));
   }
 
   @Override

@@ -24,8 +24,9 @@ final class RaftSettings {
     RaftConfigKeys.Rpc.setType(settings, new RaftOverWire());
     RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
 
-    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(300));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(500));
+    // As long as writes can afford: a follower notices silence after one to two of these.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(450));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(650));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(100));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(250));
     RaftServerConfigKeys.Rpc.setSleepTime(settings, millis(50));

@@ -63,9 +63,9 @@ final class ReadRound {
     this.home = home;
   }
 
-  /** A ledger that has asked for a slow pace is busy, and is given that much longer. */
-  CompletableFuture<Result> run(long lastPaceNanos) {
-    timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + lastPaceNanos, TimeUnit.NANOSECONDS);
+  /** A ledger that is known to be busy is given that much longer before more members are asked. */
+  CompletableFuture<Result> run(long slackNanos) {
+    timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + slackNanos, TimeUnit.NANOSECONDS);
     members.preferred().subList(0, members.majority()).forEach(this::ask);
     return result;
   }

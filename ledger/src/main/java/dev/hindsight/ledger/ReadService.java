@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * A trusted member's answers to readers, from its own memory and on the loop that read the request.
@@ -27,9 +27,9 @@ final class ReadService {
 
   /** Compared by identity. */
   private static final class Watch extends CompletableFuture<Boolean> {
-    final Predicate<Catalog> awaited;
+    final BooleanSupplier awaited;
 
-    Watch(Predicate<Catalog> awaited) {
+    Watch(BooleanSupplier awaited) {
       this.awaited = awaited;
     }
   }
@@ -69,6 +69,11 @@ final class ReadService {
         });
   }
 
+  void learn(News news) {
+    feed.learn(news);
+    watches.forEach(this::check);
+  }
+
   CompletableFuture<byte[]> commits(Decoder in) {
     int shard = in.natural();
     long after = in.signed();
@@ -79,8 +84,7 @@ final class ReadService {
       return CompletableFuture.completedFuture(Codec.commits(new Encoder(), now).toBytes());
     }
     return watch(
-            catalog -> catalog.lastCommit(shard) > after || catalog.layout().epoch() > knownEpoch,
-            waitMillis)
+            () -> commits(shard, after).lastCommit() > after || isNewerThan(knownEpoch), waitMillis)
         .thenApply(_ -> Codec.commits(new Encoder(), commits(shard, after)).toBytes());
   }
 
@@ -116,7 +120,7 @@ final class ReadService {
 
   CompletableFuture<byte[]> layout(Decoder in) {
     long knownEpoch = in.signed();
-    return watch(catalog -> catalog.layout().epoch() > knownEpoch, in.number())
+    return watch(() -> isNewerThan(knownEpoch), in.number())
         .thenApply(
             _ -> {
               Encoder out = new Encoder();
@@ -125,8 +129,12 @@ final class ReadService {
             });
   }
 
-  private CompletableFuture<Boolean> watch(Predicate<Catalog> awaited, long waitMillis) {
-    if (waitMillis <= 0 || awaited.test(machine.catalog())) {
+  private boolean isNewerThan(long epoch) {
+    return machine.catalog().layout().epoch() > epoch;
+  }
+
+  private CompletableFuture<Boolean> watch(BooleanSupplier awaited, long waitMillis) {
+    if (waitMillis <= 0 || awaited.getAsBoolean()) {
       return CompletableFuture.completedFuture(true);
     }
     if (watches.size() >= MAX_WATCHES) {
@@ -150,7 +158,7 @@ final class ReadService {
   }
 
   private void check(Watch watch) {
-    if (watch.awaited.test(machine.catalog())) {
+    if (watch.awaited.getAsBoolean()) {
       watch.complete(true);
     }
   }

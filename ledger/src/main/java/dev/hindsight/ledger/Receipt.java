@@ -2,11 +2,15 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.List;
 
 /** A command's outcome, and the index of the committed Raft entry that held it. */
 record Receipt(long index, Outcome outcome) {
-  static byte[] toBytes(long index, byte[] outcome) {
-    return new Encoder(outcome.length + 16).number(index).raw(outcome, 0, outcome.length).toBytes();
+  /** The reply to a bunch of commands, from their encoded outcomes. */
+  static byte[] toBytes(long index, List<byte[]> outcomes) {
+    Encoder out = new Encoder(16 * outcomes.size());
+    outcomes.forEach(outcome -> out.number(index).raw(outcome, 0, outcome.length));
+    return out.toBytes();
   }
 
   static Receipt decode(Decoder in) {

@@ -17,20 +17,20 @@ public final class Relay {
   private final Pacer pacer = new Pacer();
   private final Snapshots snapshots;
 
-  private Relay(Network network, List<String> members) {
+  private Relay(Network network, Members members) {
     snapshots =
-        new Snapshots(
-            new Members(network, members),
-            copy,
-            new Relays(network, List.of()),
-            Pacer.newReaderId(true));
+        new Snapshots(members, copy, new Relays(network, List.of()), Pacer.newReaderId(true));
   }
 
-  /** Serves until the network is closed. It sends nothing until it is asked. */
-  public static void start(Network network, List<String> members) {
-    network.serve(Service.RELAY, new Relay(network, members)::read);
-    network.serve(
-        Service.RELAYED_COMMAND, new RelayedCommands(LedgerClient.connect(network, members)));
+  /**
+   * Serves until the network is closed. It sends nothing until it is asked.
+   *
+   * @param relayCount how many relays share the leader's time
+   */
+  public static void start(Network network, List<String> members, int relayCount) {
+    Members readers = new Members(network, members);
+    network.serve(Service.RELAY, new Relay(network, readers)::read);
+    network.serve(Service.RELAYED_COMMAND, new RelayedCommands(network, readers, relayCount));
   }
 
   /** From a reader's id and version, gives a pace and the news up to a snapshot's version. */

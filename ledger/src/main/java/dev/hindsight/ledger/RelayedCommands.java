@@ -5,22 +5,27 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Network;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Passes gateways' commands on in bunches, so that the ledger's leader handles a packet for many
- * writes instead of several for each. Thread-safe.
+ * Merges many nodes' bunches of commands, so that the leader handles the same few packets however
+ * many writes and gateways there are. During an election the commands wait here. Thread-safe.
  */
 final class RelayedCommands implements Network.Handler {
-  private static final long GAP_NANOS = 8_000_000;
+  /** All relays together then send the leader at most 500 bunches a second. */
+  static final long GAP_MICROS_PER_RELAY = 2_000;
 
-  private final LedgerClient ledger;
-  private CompletableFuture<Boolean> departure = CompletableFuture.completedFuture(true);
-  private long departureNanos = System.nanoTime() - GAP_NANOS;
+  /** Shorter than its clients' limit, so that they hear whether a command may have been taken. */
+  static final long LIMIT_MILLIS = 3_000;
 
-  RelayedCommands(LedgerClient ledger) {
-    this.ledger = ledger;
+  private final String self;
+  private final Couriers couriers;
+
+  RelayedCommands(Network network, Members readers, int relayCount) {
+    self = network.self();
+    couriers =
+        new Couriers(network, readers, List.of(), GAP_MICROS_PER_RELAY * relayCount, LIMIT_MILLIS);
   }
 
   /** Takes and answers a {@link Request#SUBMIT} as the leader does, but names no log entry. */
@@ -30,31 +35,48 @@ final class RelayedCommands implements Network.Handler {
     if (Request.of(in) != Request.SUBMIT) {
       throw Decoder.malformed("a relay passes on only commands");
     }
-    Command command = Codec.command(in);
-    return nextDeparture()
-        .thenCompose(_ -> ledger.submit(command))
+    List<Command> commands = Codec.commands(in);
+    return couriers.with(courier -> passOn(self, courier, commands));
+  }
+
+  static CompletableFuture<byte[]> passOn(String self, Courier courier, List<Command> commands) {
+    if (courier.isLost()) {
+      throw new HindsightException(ErrorCode.NOT_READY, self + " finds no leader of the ledger");
+    }
+    List<CompletableFuture<Outcome>> sent =
+        commands.stream()
+            .map(command -> courier.send(Codec.command(new Encoder(), command).toBytes()))
+            .toList();
+    return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
         .handle(
-            (outcome, failure) -> {
-              if (failure == null) {
-                return Receipt.toBytes(0, Codec.outcome(new Encoder(), outcome).toBytes());
+            (_, failure) -> {
+              if (failure != null) {
+                throw refusal(sent, HindsightException.of(failure));
               }
-              HindsightException cause = HindsightException.of(failure);
-              // The gateway may reach members that this relay cannot.
-              throw cause.code() == ErrorCode.LEDGER_UNREACHABLE
-                  ? new HindsightException(ErrorCode.NOT_READY, cause.getMessage())
-                  : cause;
+              return Receipt.toBytes(
+                  0,
+                  sent.stream()
+                      .map(outcome -> Codec.outcome(new Encoder(32), outcome.join()).toBytes())
+                      .toList());
             });
   }
 
-  private synchronized CompletableFuture<Boolean> nextDeparture() {
-    if (departure.isDone()) {
-      long nowNanos = System.nanoTime();
-      long waitNanos = Math.max(0, departureNanos + GAP_NANOS - nowNanos);
-      CompletableFuture<Boolean> next = new CompletableFuture<>();
-      Timers.current().schedule(() -> next.complete(true), waitNanos, TimeUnit.NANOSECONDS);
-      departure = next;
-      departureNanos = nowNanos + waitNanos;
+  /** One answer stands for the whole bunch, so it says "not taken" only if that is true of all. */
+  private static HindsightException refusal(
+      List<CompletableFuture<Outcome>> sent, HindsightException cause) {
+    boolean noneTaken =
+        sent.stream()
+            .allMatch(
+                outcome ->
+                    outcome.isCompletedExceptionally()
+                        && HindsightException.of(outcome.exceptionNow()).code()
+                            != ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    if (!noneTaken) {
+      return new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, cause.getMessage());
     }
-    return departure;
+    // The sender may reach members that this relay cannot.
+    return cause.code() == ErrorCode.OVERLOADED
+        ? cause
+        : new HindsightException(ErrorCode.NOT_READY, cause.getMessage());
   }
 }

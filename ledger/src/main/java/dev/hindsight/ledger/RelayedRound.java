@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,13 +24,21 @@ final class RelayedRound {
   /** The round may have to wait out one of the relay's own, whose pace grows with the relays. */
   private static final long HEDGE_NANOS = 15_000_000;
 
+  /**
+   * When two relays are slow, it is nearly always the ledger that is. Hundreds of gateways turning
+   * to it would keep it so.
+   */
+  private static final long LAST_HEDGE_NANOS = 300_000_000;
+
   private final Relays relays;
   private final List<String> order;
   private final CatalogCopy copy;
   private final long readerId;
   private final ScheduledExecutorService home;
+  private final long slackNanos;
   private final Supplier<CompletableFuture<ReadRound.Result>> direct;
   private final CompletableFuture<ReadRound.Result> result = new CompletableFuture<>();
+  private final Set<String> silent = new HashSet<>();
   private @Nullable Future<?> timer;
 
   /** The steps taken: one for each relay in order, then one for the ledger. */
@@ -39,11 +49,13 @@ final class RelayedRound {
       CatalogCopy copy,
       long readerId,
       ScheduledExecutorService home,
+      long slackNanos,
       Supplier<CompletableFuture<ReadRound.Result>> direct) {
     this.relays = relays;
     this.copy = copy;
     this.readerId = readerId;
     this.home = home;
+    this.slackNanos = slackNanos;
     this.direct = direct;
     // Only members send a whole catalog.
     order = copy.version() < 0 ? List.of() : relays.usable(MOST_RELAYS);
@@ -66,14 +78,18 @@ final class RelayedRound {
           .whenComplete(
               (read, failure) -> {
                 if (failure == null) {
-                  result.complete(read);
+                  if (result.complete(read)) {
+                    silent.forEach(relays::shun);
+                  }
                 } else {
                   result.completeExceptionally(failure);
                 }
               });
       return;
     }
-    timer = home.schedule(() -> step(step + 1), HEDGE_NANOS, TimeUnit.NANOSECONDS);
+    long hedgeNanos = step == MOST_RELAYS - 1 ? LAST_HEDGE_NANOS : HEDGE_NANOS;
+    timer = home.schedule(() -> step(step + 1), hedgeNanos + slackNanos, TimeUnit.NANOSECONDS);
+    silent.add(order.get(step));
     relays
         .call(order.get(step), readerId, copy.version())
         .whenComplete(
@@ -81,6 +97,7 @@ final class RelayedRound {
                 Timers.run(
                     home,
                     () -> {
+                      silent.remove(order.get(step));
                       if (failure == null) {
                         answered(step, new Decoder(reply));
                       } else {

@@ -37,10 +37,6 @@ final class Relays {
     shunnedNanos.put(relay, System.nanoTime());
   }
 
-  CompletableFuture<byte[]> submit(String relay, byte[] request, long timeoutMillis) {
-    return network.call(relay, Service.RELAYED_COMMAND, request, timeoutMillis);
-  }
-
   CompletableFuture<byte[]> call(String relay, long readerId, long readerVersion) {
     byte[] request = new Encoder().fixed(readerId).number(readerVersion).toBytes();
     return network.call(relay, Service.RELAY, request, CALL_TIMEOUT_MILLIS);

@@ -9,7 +9,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,29 +16,22 @@ import org.jspecify.annotations.Nullable;
 final class RemoteLedger implements LedgerClient {
   static final int MAX_COMMAND_BYTES = 15 << 20;
 
-  private static final int MAX_OPEN_COMMANDS = 20_000;
-  private static final long SUBMIT_PATIENCE_MILLIS = 150;
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
+  private static final long BUNCH_GAP_MICROS = 1_000;
   private static final long LOOK_UP_PATIENCE_MILLIS = 25;
   private static final long LOOK_UP_LIMIT_MILLIS = 3_000;
 
-  /** A long wait spreads to the next member after this, in case the first is paused. */
-  private static final long WATCH_PATIENCE_MILLIS = 2_000;
-
-  private final Members leaderFirst;
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
-  private final Relays relays;
   private final Snapshots snapshots;
-  private final Semaphore openCommands = new Semaphore(MAX_OPEN_COMMANDS);
+  private final Couriers couriers;
   private volatile boolean closed;
 
   RemoteLedger(Network network, List<String> members, List<String> relays) {
-    leaderFirst = new Members(network, members);
     quickestFirst = new Members(network, members);
-    this.relays = new Relays(network, relays);
-    snapshots =
-        new Snapshots(new Members(network, members), copy, this.relays, Pacer.newReaderId(false));
+    Members readers = new Members(network, members);
+    snapshots = new Snapshots(readers, copy, new Relays(network, relays), Pacer.newReaderId(false));
+    couriers = new Couriers(network, readers, relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
   }
 
   @Override
@@ -59,8 +51,8 @@ final class RemoteLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    byte[] request = Codec.command(Request.SUBMIT.begin(), command).toBytes();
-    if (request.length > MAX_COMMAND_BYTES) {
+    byte[] encoded = Codec.command(new Encoder(), command).toBytes();
+    if (encoded.length >= MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
           new HindsightException(
               ErrorCode.REQUEST_TOO_LARGE,
@@ -71,30 +63,15 @@ final class RemoteLedger implements LedgerClient {
     if (closed) {
       return stopping();
     }
-    if (!openCommands.tryAcquire()) {
-      return CompletableFuture.failedFuture(
-          new HindsightException(
-              ErrorCode.OVERLOADED, "this node has too many writes waiting for the ledger"));
-    }
-    Delivery<Receipt> delivery =
-        new Delivery<>(
-            leaderFirst, request, SUBMIT_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, Receipt::decode);
-    List<String> relay = relays.usable(1);
-    return (relay.isEmpty() ? delivery.run() : delivery.runThrough(relays, relay.getFirst()))
-        .handle(
-            (receipt, failure) -> {
-              openCommands.release();
-              if (failure != null) {
-                HindsightException cause = HindsightException.of(failure);
-                throw delivery.maybeTaken() ? unknown(cause.getMessage()) : cause;
+    return couriers
+        .with(courier -> courier.send(encoded))
+        .thenApply(
+            outcome -> {
+              if (command instanceof Command.Abort && Courier.hasExpired(outcome)) {
+                throw new HindsightException(
+                    ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message());
               }
-              if (receipt.outcome()
-                      instanceof Outcome.Refused(Outcome.Reason reason, String message)
-                  && reason == Outcome.Reason.EXPIRED
-                  && (command instanceof Command.Abort || delivery.maybeTaken())) {
-                throw unknown(message);
-              }
-              return receipt.outcome();
+              return outcome;
             });
   }
 
@@ -116,13 +93,13 @@ final class RemoteLedger implements LedgerClient {
   private <T> CompletableFuture<T> lookUp(
       Encoder request, long knownEpoch, long waitMillis, Function<Decoder, T> reader) {
     long wait = Math.clamp(waitMillis, 0, ReadService.MAX_WAIT_MILLIS);
-    // The leader applies commits first, so it is the one to wait at.
+    // Halfway through a wait a second member is asked, in case the first is paused.
     return closed
         ? stopping()
         : new Delivery<>(
-                wait > 0 ? leaderFirst : quickestFirst,
+                quickestFirst,
                 request.signed(knownEpoch).number(wait).toBytes(),
-                Math.min(wait, WATCH_PATIENCE_MILLIS) + LOOK_UP_PATIENCE_MILLIS,
+                wait / 2 + LOOK_UP_PATIENCE_MILLIS,
                 2 * wait + LOOK_UP_LIMIT_MILLIS,
                 reader)
             .run();
@@ -136,10 +113,6 @@ final class RemoteLedger implements LedgerClient {
   @Override
   public void close() {
     closed = true;
-  }
-
-  private static HindsightException unknown(String why) {
-    return new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, why);
   }
 
   private static <T> CompletableFuture<T> stopping() {

@@ -9,7 +9,10 @@ enum Request {
   READ,
   /** {@link News} from the leader. */
   LEARN,
-  /** A command. Gives a {@link Receipt}, or {@code NOT_READY} from all but the leader. */
+  /**
+   * Any number of commands, end to end. Gives a {@link Receipt} for each, or {@code NOT_READY} from
+   * all but the leader.
+   */
   SUBMIT,
   COMMITS,
   LAYOUT,

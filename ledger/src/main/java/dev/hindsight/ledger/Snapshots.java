@@ -23,6 +23,7 @@ final class Snapshots {
   private final CatalogCopy copy;
   private final Relays relays;
   private final long readerId;
+  private final UsualTime roundTime = new UsualTime();
 
   /** Callers that no round has been begun for yet, by their loop. */
   private Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> waiting = new HashMap<>();
@@ -75,16 +76,20 @@ final class Snapshots {
       waiting = new HashMap<>();
     }
     beganNanos = System.nanoTime();
+    // Asking more nodes helps when one is slow. When all are, it only slows them further.
+    long slackNanos = 2 * roundTime.nanos();
     new RelayedRound(
             relays,
             copy,
             readerId,
             home,
-            () -> new ReadRound(members, copy, readerId, home).run(paceNanos))
+            slackNanos,
+            () -> new ReadRound(members, copy, readerId, home).run(paceNanos + slackNanos))
         .run()
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
+                roundTime.add(System.nanoTime() - beganNanos);
                 paceNanos = result.paceNanos();
                 latest = result.catalog();
               }

@@ -22,14 +22,18 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures three member processes under open-loop load, and checks that snapshots are fresh.
+ * Measures member processes under open-loop load, and checks that snapshots are fresh.
  *
  * <p>Arguments: folder, first port, writes a second, snapshots a second, clients, seconds, and
- * optionally a signal (STOP or KILL) and its target (leader or follower), sent every five seconds.
- * With {@code -Drelays=N} the clients read through so many relay processes.
+ * optionally a signal (STOP or KILL) and its target (leader or follower), sent once for each five
+ * seconds. With {@code -Drelays=N} the clients go through so many relay processes. {@code
+ * -Dmembers} and {@code -DfaultMillis} default to 3 and 2,500. {@code -DmemberCores} and {@code
+ * -DrelayCores} pin those processes, to starve them.
  */
 final class LedgerLoad {
-  private static final List<String> NAMES = List.of("l0", "l1", "l2");
+  private static final List<String> NAMES =
+      IntStream.range(0, Integer.getInteger("members", 3)).mapToObj(i -> "l" + i).toList();
+  private static final long FAULT_MILLIS = Long.getLong("faultMillis", 2_500);
   private static final List<String> RELAYS =
       IntStream.range(0, Integer.getInteger("relays", 0)).mapToObj(i -> "r" + i).toList();
   private static final List<String> NODES = Stream.concat(NAMES.stream(), RELAYS.stream()).toList();
@@ -55,7 +59,7 @@ final class LedgerLoad {
       NettyNetwork network = load.network(arguments[2]);
       network.listen(load.address(arguments[2]));
       if (RELAYS.contains(arguments[2])) {
-        Relay.start(network, NAMES);
+        Relay.start(network, NAMES, RELAYS.size());
       } else {
         LedgerServer.start(Path.of(arguments[0], arguments[2]), NAMES, network, Writes.LAYOUT);
       }
@@ -86,8 +90,10 @@ final class LedgerLoad {
   }
 
   private void launch(String name) throws IOException {
+    String cores = System.getProperty(NAMES.contains(name) ? "memberCores" : "relayCores");
     List<String> command =
-        new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        new ArrayList<>(cores == null ? List.of() : List.of("taskset", "-c", cores));
+    command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(java.lang.management.ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(
         List.of(
@@ -133,7 +139,10 @@ final class LedgerLoad {
     clients.forEach(client -> client.snapshot().join());
     repeat(
         Integer.parseInt(arguments[2]),
-        due -> write(clients.get(turn.incrementAndGet() % clients.size()), holders, due));
+        due -> {
+          int client = turn.incrementAndGet() % clients.size();
+          networks.get(client).loops().execute(() -> write(clients.get(client), holders, due));
+        });
     repeat(
         Integer.parseInt(arguments[3]),
         due -> {
@@ -147,6 +156,9 @@ final class LedgerLoad {
     Duration relaysBefore = cpu(RELAYS);
     int seconds = Integer.parseInt(arguments[5]);
     Members members = new Members(networks.getFirst(), NAMES);
+    long termBefore = term(members);
+    failed.reset();
+    repeat(1, _ -> System.out.printf("%d/%d ", writeMicros.getTotalCount(), failed.sum()));
     for (int left = seconds; left > 0; left -= 5) {
       if (arguments.length > 6) {
         disturb(members, arguments[6], arguments[7].equals("leader"));
@@ -156,14 +168,21 @@ final class LedgerLoad {
     }
     done = true;
     System.out.printf(
-        "writes %s%nreads  %s%nfailed %s, stale %s%n",
-        describe(writeMicros), describe(readMicros), failed, stale);
+        "committed/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, new terms %d%n",
+        describe(writeMicros), describe(readMicros), failed, stale, term(members) - termBefore);
     if (arguments.length == 6) {
       System.out.printf(
           "members' cores %.2f, relays' %.2f%n",
           cpu(NAMES).minus(membersBefore).toMillis() / 1000.0 / seconds,
           cpu(RELAYS).minus(relaysBefore).toMillis() / 1000.0 / seconds);
     }
+  }
+
+  private static long term(Members members) {
+    return members.statuses(NAMES, false, 10_000).stream()
+        .mapToLong(MemberStatus::term)
+        .max()
+        .orElseThrow();
   }
 
   private void disturb(Members members, String signal, boolean leader) throws Exception {
@@ -179,13 +198,13 @@ final class LedgerLoad {
     String victim =
         NAMES.stream().filter(name -> name.equals(leading) == leader).findFirst().orElseThrow();
     signal(signal, victim);
-    Thread.sleep(2_500);
+    Thread.sleep(FAULT_MILLIS);
     if (signal.equals("KILL")) {
       launch(victim);
     } else {
       signal("CONT", victim);
     }
-    Thread.sleep(2_500);
+    Thread.sleep(FAULT_MILLIS);
   }
 
   private void signal(String signal, String member) throws Exception {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ final class RelayTest {
   @Test
   void snapshotsStayFreshAsRelaysStopAndStartAgain(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      RELAYS.forEach(name -> Relay.start(ledger.networks.start(name), ledger.names));
+      RELAYS.forEach(name -> Relay.start(ledger.networks.start(name), ledger.names, 2));
       LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
       assertFresh(ledger, reader);
       for (String name : RELAYS) {
@@ -39,7 +40,7 @@ final class RelayTest {
   @Test
   void aRelayThatLacksTheReadersHistoryIsPassedOver(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names);
+      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
       LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
       Fiber.await(reader.snapshot());
       ledger.write(5);
@@ -54,7 +55,7 @@ final class RelayTest {
   @Test
   void aRelayPassesCommandsOn(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names);
+      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
       LedgerClient writer =
           LedgerClient.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
 
@@ -67,17 +68,20 @@ final class RelayTest {
   @Test
   void aCommandWhoseAnswerARelayLosesRunsOnce(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      RelayedCommands relay = new RelayedCommands(ledger.client);
+      Network network = ledger.networks.start("r0");
+      RelayedCommands relay = new RelayedCommands(network, new Members(network, ledger.names), 2);
       CompletableFuture<byte[]> passedOn = new CompletableFuture<>();
-      ledger
-          .networks
-          .start("r0")
-          .serve(
-              Service.RELAYED_COMMAND,
-              request -> {
-                relay.handle(request).thenAccept(passedOn::complete);
-                return new CompletableFuture<>();
-              });
+      network.serve(
+          Service.RELAYED_COMMAND,
+          request -> {
+            CompletableFuture<byte[]> reply =
+                passedOn.isDone() ? new CompletableFuture<>() : relay.handle(request);
+            return reply.thenCompose(
+                receipts ->
+                    receipts.length > 0 && passedOn.complete(receipts)
+                        ? new CompletableFuture<>()
+                        : reply);
+          });
       LedgerClient writer = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
       long before = ledger.read().version();
 
@@ -101,7 +105,7 @@ final class RelayTest {
   @Test
   void aRelayGivesExactlyTheChangesUpToItsSnapshot(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names);
+      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
       Relays relays = new Relays(ledger.networks.start("g"), RELAYS);
       long first = news(relays, 0).known();
       ledger.write(3);

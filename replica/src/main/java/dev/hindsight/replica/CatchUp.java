@@ -24,7 +24,11 @@ import org.slf4j.LoggerFactory;
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
-  private static final long FIRST_RETRY_MILLIS = 10;
+
+  /** How long a gap gets to close by itself: a millisecond for each ten copies in the cluster. */
+  private static final long LEAST_GRACE_MILLIS = 10;
+
+  private static final long MOST_GRACE_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 500;
   private static final long PULL_MILLIS = 5_000;
 
@@ -44,7 +48,9 @@ final class CatchUp {
   private int birthTurn;
   private long truncatedThrough;
   private long forgottenAfter = -1;
-  private long retryMillis = FIRST_RETRY_MILLIS;
+  private int copiesInCluster;
+  private long mayHurryAtMillis = Long.MIN_VALUE;
+  private long retryMillis;
   private boolean askingLedger;
   private boolean diskBusy;
   private boolean resting;
@@ -68,10 +74,12 @@ final class CatchUp {
     this.serial = serial;
     this.onProgress = onProgress;
     place(layout);
+    retryMillis = graceMillis();
   }
 
   void place(Layout next) {
     layout = next;
+    copiesInCluster = next.shards().stream().mapToInt(shard -> shard.nodes().size()).sum();
     peers = new ArrayList<>(next.shard(shardId).nodes());
     peers.remove(world.network().self());
     peers = List.copyOf(peers);
@@ -109,12 +117,29 @@ final class CatchUp {
     retryLater();
   }
 
+  /**
+   * Whether a reader may have a gap fetched before its hint is due. Each copy allows that once in
+   * as many milliseconds as there are copies, so the ledger is asked 1,000 times a second at most.
+   */
+  boolean mayHurry() {
+    long nowMillis = world.timers().nowMillis();
+    if (nowMillis < mayHurryAtMillis) {
+      return false;
+    }
+    mayHurryAtMillis = nowMillis + copiesInCluster;
+    return true;
+  }
+
+  private long graceMillis() {
+    return Math.clamp(copiesInCluster / 10, LEAST_GRACE_MILLIS, MOST_GRACE_MILLIS);
+  }
+
   private boolean mayWork() {
     return !diskBusy && !resting && !stopped;
   }
 
   private void progressed() {
-    retryMillis = FIRST_RETRY_MILLIS;
+    retryMillis = graceMillis();
     onProgress.run();
   }
 

@@ -37,8 +37,11 @@ final class Replica {
   private static final long READER_WAIT_MILLIS = 5_000;
   private static final int MAX_READERS = 16_384;
 
-  /** With no batch here, a commit goes unheard only if both its batch and its hint were lost. */
-  private static final int IDLE_TICKS_PER_POLL = 5;
+  /**
+   * Unless a batch waits here while nothing is applied, a commit goes unheard only if both its
+   * batch and its hint were lost.
+   */
+  private static final int TICKS_PER_POLL = 5;
 
   private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
@@ -56,7 +59,8 @@ final class Replica {
   private long incarnation;
   private long servesFrom;
   private long reported = -1;
-  private long idleTicks;
+  private long ticks;
+  private long appliedAtTick = -1;
   private boolean reporting;
   private boolean syncing;
   private volatile State state = State.JOINING;
@@ -183,7 +187,7 @@ final class Replica {
             readers.add(
                 new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
             backlog.heardOf(commit);
-            catchUp.advance(first);
+            catchUp.advance(first && catchUp.mayHurry());
           }
         });
     return caughtUp;
@@ -273,9 +277,10 @@ final class Replica {
               // Mostly a lagging member. If the ledger has lost data, it will refuse the report.
               reported = -1;
             }
-            boolean idle = reported == backlog.applied() && !backlog.holdsBatches();
+            boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
+            appliedAtTick = backlog.applied();
             report();
-            if (!idle || ++idleTicks % IDLE_TICKS_PER_POLL == 0) {
+            if (stalled || ticks++ % TICKS_PER_POLL == 0) {
               catchUp.poll();
             }
           }

@@ -102,16 +102,17 @@ public record ClusterConfig(
 
   /**
    * A zone's gateways are dealt out over its relays, or over all if it has none. Those of one relay
-   * have different second choices.
+   * have different second choices. So are its other nodes, which have far less to send.
    */
-  public List<String> relaysOf(NodeConfig gateway) {
+  public List<String> relaysOf(NodeConfig client) {
     List<String> all = namesWith(Role.RELAY);
-    if (all.isEmpty() || !gateway.has(Role.GATEWAY)) {
+    if (all.isEmpty()) {
       return List.of();
     }
-    Predicate<String> inZone = name -> Objects.equals(gateway.zone(), node(name).zone());
+    Predicate<String> inZone = name -> Objects.equals(client.zone(), node(name).zone());
     Predicate<String> near = all.stream().anyMatch(inZone) ? inZone : _ -> true;
-    int place = namesWith(Role.GATEWAY).stream().filter(near).toList().indexOf(gateway.name());
+    List<NodeConfig> alike = client.has(Role.GATEWAY) ? nodesWith(Role.GATEWAY) : nodes();
+    int place = alike.stream().map(NodeConfig::name).filter(near).toList().indexOf(client.name());
     List<String> relays = new ArrayList<>(all.stream().filter(near).toList());
     Collections.rotate(relays, place);
     Collections.rotate(relays.subList(1, relays.size()), place / relays.size());

@@ -108,7 +108,7 @@ public final class Node {
       startLedger(folder.of(Role.LEDGER), network);
     }
     if (self.has(Role.RELAY)) {
-      Relay.start(network, config.namesWith(Role.LEDGER));
+      Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
     }
     if (self.has(Role.PLANNER)) {
       startPlanner(folder.of(Role.PLANNER), network);
