@@ -24,13 +24,15 @@ final class RemoteLedger implements LedgerClient {
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
   private final Snapshots snapshots;
+  private final Relays relays;
   private final Couriers couriers;
   private volatile boolean closed;
 
   RemoteLedger(Network network, List<String> members, List<String> relays) {
     quickestFirst = new Members(network, members);
     Members readers = new Members(network, members);
-    snapshots = new Snapshots(readers, copy, new Relays(network, relays), Pacer.newReaderId(false));
+    this.relays = new Relays(network, relays);
+    snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
     couriers = new Couriers(network, readers, relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
   }
 

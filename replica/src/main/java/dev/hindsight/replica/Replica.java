@@ -61,6 +61,7 @@ final class Replica {
   private long reported = -1;
   private long ticks;
   private long appliedAtTick = -1;
+  private boolean doubtedSinceTick;
   private boolean reporting;
   private boolean syncing;
   private volatile State state = State.JOINING;
@@ -236,6 +237,10 @@ final class Replica {
           backlog.drop(id);
           // The write may have been refused because this incarnation is over: a report finds out.
           reported = -1;
+          if (state == State.SERVING && !doubtedSinceTick) {
+            doubtedSinceTick = true;
+            report();
+          }
         });
   }
 
@@ -271,6 +276,7 @@ final class Replica {
         () -> {
           long now = world.timers().nowMillis();
           failReaders(reader -> reader.deadlineMillis() <= now);
+          doubtedSinceTick = false;
           if (state != State.JOINING) {
             publish();
             if (catchUp.ledgerSeemsBehind()) {

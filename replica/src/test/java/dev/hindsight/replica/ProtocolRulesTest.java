@@ -225,4 +225,17 @@ class ProtocolRulesTest {
 
     assertEquals(List.of(), cluster.nodes.get("a").platter.log());
   }
+
+  @Test
+  void aVoterThatALateStartHasOustedFindsOutFromTheFirstRefusedWrite() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    for (String voter : SimulatedCluster.VOTERS.getFirst()) {
+      cluster.ledger.submit(new Command.Incarnate(0, voter, 7));
+    }
+
+    CompletableFuture<Long> write = cluster.write("g0", 0);
+    cluster.simulator.run(600);
+
+    assertEquals(1, write.getNow(-1L));
+  }
 }
