@@ -43,7 +43,8 @@ abstract class DrivingCommand implements Callable<Integer> {
   @Option(
       names = "--writes",
       paramLabel = "SHARE",
-      description = "Writes for each query. They add triples to the database. Default: 0.05.")
+      description =
+          "Writes for each query; above 1 only at a fixed rate. They add triples to the database. Default: 0.05.")
   double writeShare = 0.05;
 
   @Option(

@@ -84,24 +84,30 @@ final class RemoteLedger implements LedgerClient {
         Request.COMMITS.begin().number(shard).signed(afterVersion),
         knownEpoch,
         waitMillis,
+        0,
         Codec::commits);
   }
 
   @Override
   public CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
-    return lookUp(Request.LAYOUT.begin(), knownEpoch, waitMillis, Layout::decode);
+    // Every node waits for this all the time, so a second member is asked only halfway through.
+    return lookUp(Request.LAYOUT.begin(), knownEpoch, waitMillis, waitMillis / 2, Layout::decode);
   }
 
   private <T> CompletableFuture<T> lookUp(
-      Encoder request, long knownEpoch, long waitMillis, Function<Decoder, T> reader) {
+      Encoder request,
+      long knownEpoch,
+      long waitMillis,
+      long slackMillis,
+      Function<Decoder, T> reader) {
     long wait = Math.clamp(waitMillis, 0, ReadService.MAX_WAIT_MILLIS);
-    // Halfway through a wait a second member is asked, in case the first is paused.
+
     return closed
         ? stopping()
         : new Delivery<>(
                 quickestFirst,
                 request.signed(knownEpoch).number(wait).toBytes(),
-                wait / 2 + LOOK_UP_PATIENCE_MILLIS,
+                Math.min(wait, slackMillis) + LOOK_UP_PATIENCE_MILLIS,
                 2 * wait + LOOK_UP_LIMIT_MILLIS,
                 reader)
             .run();

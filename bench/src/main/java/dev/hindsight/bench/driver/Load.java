@@ -28,8 +28,12 @@ public record Load(
     if (seconds < 1 || warmupSeconds < 0) {
       throw new IllegalArgumentException("a run lasts at least one second");
     }
-    if (!(writeShare >= 0 && writeShare <= 1 && baselineShare >= 0 && baselineShare <= 1)) {
+    if (!(baselineShare >= 0 && baselineShare <= 1)) {
       throw new IllegalArgumentException("a share is from 0 to 1");
+    }
+    if (!(writeShare >= 0 && (writeShare <= 1 || (rate > 0 && rate * writeShare <= 10_000_000)))) {
+      throw new IllegalArgumentException(
+          "the writes for each query are from 0 to 1, or more at a fixed rate");
     }
   }
 

@@ -73,7 +73,7 @@ final class Sender {
     end = measureFrom + TimeUnit.SECONDS.toNanos(load.seconds());
     nextDue = startNanos;
     if (rate > 0) {
-      at(startNanos, () -> tick(1e9 / rate));
+      at(startNanos, () -> tick(1e9 / rate / Math.max(1, load.writeShare())));
       return;
     }
     for (int client = 0; client < clients; client++) {
@@ -119,10 +119,13 @@ final class Sender {
     }
   }
 
+  /** An arrival always brings the more frequent of a query and a write, and sometimes the other. */
   private void send(long due) {
-    boolean baseline = random.nextDouble() < load.baselineShare();
-    String series = baseline && load.baselineShare() < 1 ? Tallies.BASELINE : Tallies.QUERIES;
-    pool.submit(new Read(due, series, traffic.next(random), baseline));
+    if (load.writeShare() <= 1 || random.nextDouble() * load.writeShare() < 1) {
+      boolean baseline = random.nextDouble() < load.baselineShare();
+      String series = baseline && load.baselineShare() < 1 ? Tallies.BASELINE : Tallies.QUERIES;
+      pool.submit(new Read(due, series, traffic.next(random), baseline));
+    }
     if (writes != null && random.nextDouble() < load.writeShare()) {
       pool.submit(new Update(due, writes, writes.next(random)));
     }
