@@ -26,7 +26,7 @@ public final class Fiber extends Continuation {
   private static final long SLICE_NANOS = 500_000;
 
   /** A fiber that breathes after computing for this long in all is a long one. */
-  private static final long LONG_NANOS = 100_000_000;
+  private static final long LONG_NANOS = 500_000_000;
 
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;

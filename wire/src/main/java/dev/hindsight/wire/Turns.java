@@ -4,15 +4,16 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Shares one loop between its long fibers and everything else. The long fibers get one slice in
  * each turn of the loop, however many they are. While the loop has short fibers too, the long ones
  * get a tenth of its time and rest for the remainder, which leaves the core to others. Fibers that
- * have used up a slice but are not yet long go one at a time too, the youngest first, and never
- * rest.
+ * have used up a slice but are not yet long go one at a time too, and never rest. The youngest and
+ * the eldest alternate, so that neither a small query waits for a large one, nor does a stream of
+ * small ones starve it.
  *
  * <p>Once fibers have had a few milliseconds of a turn, those that wake queue for the next. So a
  * loop that is behind still reads its sockets, and its delay is here, where a timer can see it.
@@ -42,11 +43,13 @@ final class Turns {
   private static final long MOST_REST_NANOS = 50_000_000;
   private static final FastThreadLocal<Turns> OWN = new FastThreadLocal<>();
 
-  private record Young(long usedNanos, Runnable slice) {}
+  private record Young(long usedNanos, long number, Runnable slice) {}
 
   private final EventExecutor loop;
-  private final PriorityQueue<Young> young =
-      new PriorityQueue<>(Comparator.comparingLong(Young::usedNanos));
+  private final TreeSet<Young> young =
+      new TreeSet<>(Comparator.comparingLong(Young::usedNanos).thenComparingLong(Young::number));
+  private long youngAdded;
+  private boolean eldestNext;
   private boolean youngDue;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private boolean readyDue;
@@ -131,7 +134,7 @@ final class Turns {
 
   /** Runs a slice of a fiber that has computed for this long so far. */
   void addYoung(long usedNanos, Runnable slice) {
-    young.add(new Young(usedNanos, slice));
+    young.add(new Young(usedNanos, youngAdded++, slice));
     scheduleYoung();
   }
 
@@ -148,7 +151,8 @@ final class Turns {
     long start = System.nanoTime();
     try {
       do {
-        young.remove().slice().run();
+        eldestNext = !eldestNext;
+        (eldestNext ? young.removeLast() : young.removeFirst()).slice().run();
       } while (!young.isEmpty() && System.nanoTime() - start < start - sinceNanos);
     } finally {
       youngDue = false;

@@ -31,6 +31,34 @@ class TurnsTest {
                 }));
   }
 
+  @Test
+  void aStreamOfSmallFibersDoesNotStarveALargerOne() {
+    EventLoopGroup loops = Loops.create("turns", 1);
+    try {
+      EventExecutor loop = loops.next();
+      CompletableFuture<Integer> smallBefore = new CompletableFuture<>();
+      int[] small = {0};
+      Runnable stream =
+          new Runnable() {
+            @Override
+            public void run() {
+              if (++small[0] < 1000) {
+                Turns.of(loop).addYoung(1, this);
+              }
+            }
+          };
+      loop.execute(
+          () -> {
+            Turns.of(loop).addYoung(1, stream);
+            Turns.of(loop).addYoung(1_000_000, () -> smallBefore.complete(small[0]));
+          });
+
+      assertTrue(smallBefore.join() <= 1);
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
   private static void assertOvertakesACrowd(BiConsumer<EventExecutor, Runnable> timer) {
     EventLoopGroup loops = Loops.create("turns", 1);
     try {

@@ -5,6 +5,8 @@ import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Processes;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -94,24 +96,26 @@ public final class Failover {
     targets.keep(report);
     targets.judge(
         report.queries().unanswered() == 0
-            && worstSecond(report) < P99_LIMIT_MILLIS
+            && p99(worstSecond(report)) < P99_LIMIT_MILLIS
             && report.totals.get(Tallies.WRITES).millis(100) <= WRITE_LIMIT_MILLIS,
         "%s %s (%s): %s".formatted(fault, victim.name(), victim.role(), describe(report)));
     report.problems.forEach(targets::note);
   }
 
   private static String describe(Report report) {
-    return "%,d queries unanswered, worst second's p99 %.0f ms, slowest write %.0f ms"
+    return "%,d queries unanswered, worst p99 %.0f ms in second %d, slowest write %.0f ms"
         .formatted(
             report.queries().unanswered(),
-            worstSecond(report),
+            p99(worstSecond(report)),
+            report.timeline.indexOf(worstSecond(report)) + 1,
             report.totals.get(Tallies.WRITES).millis(100));
   }
 
-  private static double worstSecond(Report report) {
-    return report.timeline.stream()
-        .mapToDouble(second -> second.get(Tallies.QUERIES).millis(99))
-        .max()
-        .orElseThrow();
+  private static Tallies worstSecond(Report report) {
+    return Collections.max(report.timeline, Comparator.comparingDouble(Failover::p99));
+  }
+
+  private static double p99(Tallies second) {
+    return second.get(Tallies.QUERIES).millis(99);
   }
 }

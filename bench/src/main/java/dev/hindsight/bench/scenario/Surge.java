@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -112,6 +113,14 @@ public final class Surge {
         refusals.millis(99) < Report.P99_LIMIT_MILLIS,
         "%s: %,d refusals, p50 %.0f ms, p99 %.0f ms"
             .formatted(name, refusals.answered(), refusals.millis(50), refusals.millis(99)));
+    targets.note(
+        "%s: the refusals' p99 in each second: %s ms; the driver used %.1f cores"
+            .formatted(
+                name,
+                surged.timeline.stream()
+                    .map(second -> "%.0f".formatted(second.get(Tallies.REFUSALS).millis(99)))
+                    .collect(Collectors.joining(" ")),
+                surged.cpuSeconds.getOrDefault(Report.DRIVER, 0.0) / surged.seconds));
     double usual = calm.during(Tallies.QUERIES, 1, START).millis(99);
     double normal = Math.max(Report.P99_LIMIT_MILLIS, Double.isFinite(usual) ? 2 * usual : 0);
     Predicate<Tally> isNormal = second -> second.millis(99) <= normal;

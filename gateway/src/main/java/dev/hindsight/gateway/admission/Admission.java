@@ -18,10 +18,10 @@ public final class Admission {
   /** A query that is predicted to need more processor time than this is heavy. */
   public static final double HEAVY_MICROS = 100_000;
 
-  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096);
-  private static final Lane.Size CONGESTED = new Lane.Size(Lane.LEAST_WIDTH, 72, 1024);
-  private static final Lane.Size LOADS = new Lane.Size(4, 0, 256);
-  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024);
+  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, 0.125);
+  private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, 0.125);
+  private static final Lane.Size LOADS = new Lane.Size(4, 0, 256, 0.5);
+  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, 0.125);
   private static final int HEAVY_ROOM = 32;
   private static final int CONTENDED_LANES = 16;
 
@@ -44,7 +44,8 @@ public final class Admission {
     List<EventExecutor> all = new ArrayList<>();
     loops.forEach(all::add);
     Lane heavy =
-        new Lane("heavy queries", new Lane.Size(Math.max(2, all.size()), 0, HEAVY_ROOM), shared);
+        new Lane(
+            "heavy queries", new Lane.Size(Math.max(2, all.size()), 0, HEAVY_ROOM, 0.5), shared);
     Lane loads = new Lane("bulk loads", LOADS, shared);
     for (EventExecutor loop : all) {
       Lane.Clock own = clockOf(loop);

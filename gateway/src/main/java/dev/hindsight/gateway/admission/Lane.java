@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * been finishing in {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
  * already waiting are still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
  *
- * <p>Running requests queue too, for their event loop, and so does the lane's timer. While that is
- * always late, the lane narrows to what it finishes in {@link #NARROWED_NANOS}. So a slow machine's
- * backlog comes to wait here, and is shed, however few its connections are.
+ * <p>Such a lane runs only as many as its event loop keeps up with: see {@link Width}. The places
+ * that it leaves empty go to waiters that it expects to start soon, and those are never refused. So
+ * a slow machine finishes what it has taken in order, and sheds however few its connections are.
  */
 public final class Lane {
   static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -36,17 +36,27 @@ public final class Lane {
    */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final long NARROWED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A place is promised only to a request that has at most this much work ahead of it. */
+  private static final long PROMISED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** What a loop is assumed to finish before it has shown more. */
+  private static final double LEAST_PER_NANO = 4 / 1e9;
+
+  /**
+   * No request is refused once it is older than this, since that would be neither quick nor cheap.
+   */
+  public static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int LEAST_ROOM = 8;
   private static final int REFUSALS_PER_SERVED = 10;
   private static final double LEAST_REFUSALS_PER_NANO = 10_000 / 1e9;
-  static final int LEAST_WIDTH = 24;
 
-  /** Until it has finished so many, a loop is slow only because its code is not yet compiled. */
+  /**
+   * Until it has finished so many, a loop is slow only because its code is not yet compiled. Its
+   * promises are then limited only by the requests' deadlines.
+   */
   private static final int COLD_REQUESTS = 5000;
 
   /** The first take about a second, so more who waited for them would only be refused late. */
@@ -68,11 +78,16 @@ public final class Lane {
   /**
    * The size of a lane.
    *
-   * @param width how many requests run at once
+   * @param width how many requests may run at once
    * @param slowWidth how many more may run because they are slow; if any, the lane sheds
    * @param room how many may wait
+   * @param waitShare the most of its time that a request should be expected to wait for
    */
-  public record Size(int width, int slowWidth, int room) {}
+  public record Size(int width, int slowWidth, int room, double waitShare) {
+    boolean sheds() {
+      return slowWidth > 0;
+    }
+  }
 
   private enum State {
     WAITING,
@@ -84,13 +99,17 @@ public final class Lane {
   /** A request's place in the lane. */
   public final class Ticket {
     private final Object client;
+    private final long arrivalNanos;
     private final CompletableFuture<Ticket> admitted = new CompletableFuture<>();
     private State state = State.WAITING;
+    private boolean promised;
     private long sinceNanos;
+    private long behindBefore;
 
-    private Ticket(Object client, long now) {
+    private Ticket(Object client, long now, long ageNanos) {
       this.client = client;
       sinceNanos = now;
+      arrivalNanos = now - ageNanos;
     }
 
     /** Completes when the request may run, or fails if it has waited too long. */
@@ -98,8 +117,21 @@ public final class Lane {
       return admitted;
     }
 
+    /** Whether it is running, and slow because its own event loop is behind. */
+    public boolean isHeldUp() {
+      synchronized (Lane.this) {
+        return state != State.WAITING && width.holdsUp(sinceNanos, behindBefore, clock.nanos());
+      }
+    }
+
     /** Gives up the place, whether running or waiting. */
     public void leave() {
+      count(this);
+      moveOn();
+    }
+
+    /** Gives up the place with the work still to do, so that the lane learns nothing from it. */
+    public void moveOn() {
       release(this);
       admitWaiting();
     }
@@ -108,27 +140,26 @@ public final class Lane {
   private final Size size;
   private final Clock clock;
   private final Pace pace;
+  private final Demand demand;
+  private final Width width;
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
-  private int width;
   private int slow;
   private int waiting;
   private long queuedSinceNanos;
   private long sheddingUntilNanos;
-
-  private boolean watched;
   private boolean expiring;
-  private long onTimeNanos;
   private long refusalsFreeNanos;
 
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
     this.clock = clock;
-    width = size.width();
+    width = new Width(size.sheds() ? Width.LEAST : size.width(), size.width());
     refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
     long now = clock.nanos();
     pace = new Pace(now);
+    demand = new Demand(now);
     sheddingUntilNanos = now;
     refusalsFreeNanos = now;
   }
@@ -136,36 +167,34 @@ public final class Lane {
   /**
    * Takes a place.
    *
+   * @param ageNanos the time that the request has spent in other lanes
+   * @param leftNanos the time until the request's deadline
    * @throws HindsightException {@code OVERLOADED} if this client has no room to wait in
    */
-  public synchronized Ticket enter(Object client) {
+  public synchronized Ticket enter(Object client, long ageNanos, long leftNanos) {
     long now = clock.nanos();
-    Ticket ticket = new Ticket(client, now);
+    demand.countOne(now);
+    Ticket ticket = new Ticket(client, now, ageNanos);
     if (waiting == 0 && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
-      if (running.size() >= LEAST_WIDTH) {
-        startWatching(now);
-      }
+      watch(now);
       return ticket;
     }
     if (waiting == 0) {
       queuedSinceNanos = now;
     }
-    int room =
-        isShedding(now)
-            ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
-            : pace.total() < FIRST_REQUESTS && size.slowWidth() > 0 ? FIRST_ROOM : size.room();
-    ArrayDeque<Ticket> own = queues.get(client);
-    // A newcomer waits for one turn of each other client, however long their queues are.
-    if (own == null ? queues.size() >= room : own.size() >= room / queues.size()) {
+    double patienceNanos = size.waitShare() * (double) leftNanos;
+    ticket.promised =
+        ageNanos > MOST_WAIT_NANOS ? waiting < size.room() : canPromise(patienceNanos);
+    if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
       sheddingUntilNanos = now + STANDING_NANOS;
       throw refusal;
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
     waiting++;
-    startWatching(now);
-    if (!expiring && size.slowWidth() > 0) {
+    watch(now);
+    if (!expiring && size.sheds()) {
       expiring = true;
       expireSoon();
     }
@@ -197,13 +226,39 @@ public final class Lane {
     return Math.max(0, due - now);
   }
 
+  private boolean canPromise(double patienceNanos) {
+    double nanos =
+        pace.total() < COLD_REQUESTS
+            ? patienceNanos
+            : Math.min(patienceNanos, (double) PROMISED_NANOS);
+    return running.size() + waiting
+        < Math.min(size.width(), Math.max(LEAST_PER_NANO, pace.perNano()) * nanos);
+  }
+
+  /** Whether the next to start has waited for no longer than this. */
+  private boolean movesWithin(double nanos, long now) {
+    return waiting == 0
+        || now - queues.firstEntry().getValue().element().sinceNanos <= (long) nanos;
+  }
+
+  private boolean hasRoom(Object client, long now) {
+    int room =
+        isShedding(now)
+            ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
+            : pace.total() < FIRST_REQUESTS && size.sheds() ? FIRST_ROOM : size.room();
+    ArrayDeque<Ticket> own = queues.get(client);
+    // A newcomer waits for one turn of each other client, however long their queues are.
+    return own == null ? queues.size() < room : own.size() < room / queues.size();
+  }
+
   private boolean isShedding(long now) {
     long stoodNanos = waiting == 0 ? 0 : now - queuedSinceNanos;
     double workNanos = pace.perNano() == 0 ? 0 : waiting / pace.perNano();
-    return size.slowWidth() > 0
+    return size.sheds()
         && (now - sheddingUntilNanos < 0
             || stoodNanos > STANDING_NANOS
             || (stoodNanos > 2 * Pace.WINDOW_NANOS && workNanos > STANDING_NANOS)
+            || (demand.hasRisen() && running.size() + waiting > size.width() * 3 / 2)
             // With no stall to blame, demand has risen, and waiting longer would not help.
             || (stoodNanos > Pace.WINDOW_NANOS
                 && workNanos > 2 * TARGET_DELAY_NANOS
@@ -211,56 +266,46 @@ public final class Lane {
   }
 
   private boolean hasSpace(long now) {
-    if (running.size() >= width
+    if (running.size() >= width.current()
         && slow < size.slowWidth()
-        && now - running.getFirst().sinceNanos
-            > Math.max(SLOW_NANOS, 4 * (long) pace.usualNanos())) {
+        && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * (long) pace.usualNanos())
+        && !running.getFirst().isHeldUp()) {
       running.removeFirst().state = State.SLOW;
       slow++;
     }
-    return running.size() < width;
+    return running.size() < width.current();
   }
 
   private void start(Ticket ticket, long now) {
     ticket.state = State.RUNNING;
     ticket.sinceNanos = now;
+    ticket.behindBefore = width.behindNanos(now);
     running.add(ticket);
   }
 
-  private void startWatching(long now) {
-    if (!watched && size.slowWidth() > 0) {
-      watched = true;
-      onTimeNanos = now;
-      watch(now);
-    }
-  }
-
-  /** If every running request is stuck, nothing else would notice that they have become slow. */
+  /**
+   * Times the loop while the lane is busy. Also, if every running request is stuck, nothing else
+   * would notice that they have become slow.
+   */
   private void watch(long now) {
-    clock.after(
-        WATCH_NANOS,
-        () -> {
-          review(now + WATCH_NANOS);
-          admitWaiting();
-        });
+    boolean busy =
+        waiting > 0
+            || (running.size() >= Width.LEAST && now - running.getLast().sinceNanos < SLOW_NANOS);
+    if (busy && size.sheds() && !width.isTiming()) {
+      width.timerSet(now + WATCH_NANOS);
+      clock.after(
+          WATCH_NANOS,
+          () -> {
+            watchAgain();
+            admitWaiting();
+          });
+    }
   }
 
-  /** Fits the width to the timer's lateness. */
-  private synchronized void review(long dueNanos) {
+  private synchronized void watchAgain() {
     long now = clock.nanos();
-    onTimeNanos = now - dueNanos > LATE_NANOS ? onTimeNanos : now;
-    width =
-        now - onTimeNanos > 2 * NARROWED_NANOS && pace.total() > COLD_REQUESTS
-            ? Math.clamp((long) (pace.perNano() * NARROWED_NANOS), LEAST_WIDTH, size.width())
-            : Math.min(size.width(), width + 1);
-    watched =
-        waiting > 0
-            || (running.size() >= LEAST_WIDTH && now - running.getLast().sinceNanos < SLOW_NANOS);
-    if (watched) {
-      watch(now);
-    } else {
-      width = size.width();
-    }
+    width.timerRang(now);
+    watch(now);
   }
 
   private void expireSoon() {
@@ -273,7 +318,8 @@ public final class Lane {
     long now = clock.nanos();
     List<Ticket> stale =
         queues.values().stream()
-            .flatMap(own -> own.stream().takeWhile(each -> now - each.sinceNanos > MOST_WAIT_NANOS))
+            .flatMap(ArrayDeque::stream)
+            .filter(each -> !each.promised && now - each.arrivalNanos > MOST_WAIT_NANOS)
             .toList();
     stale.forEach(this::release);
     expiring = waiting > 0;
@@ -281,6 +327,13 @@ public final class Lane {
       expireSoon();
     }
     return stale;
+  }
+
+  private synchronized void count(Ticket ticket) {
+    if (ticket.state == State.RUNNING || ticket.state == State.SLOW) {
+      pace.countOne(ticket.sinceNanos, clock.nanos());
+      width.finished(ticket.isHeldUp());
+    }
   }
 
   private synchronized void release(Ticket ticket) {
@@ -293,14 +346,8 @@ public final class Lane {
           queues.remove(ticket.client);
         }
       }
-      case RUNNING -> {
-        running.remove(ticket);
-        pace.countOne(ticket.sinceNanos, clock.nanos());
-      }
-      case SLOW -> {
-        slow--;
-        pace.countOne(ticket.sinceNanos, clock.nanos());
-      }
+      case RUNNING -> running.remove(ticket);
+      case SLOW -> slow--;
       case GONE -> {}
     }
     ticket.state = State.GONE;

@@ -22,6 +22,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +41,8 @@ public final class Call implements AutoCloseable {
 
   private static final int LISTED_CHARACTERS = 2000;
 
-  /** An older query keeps its place, since a refusal would by now be neither quick nor cheap. */
-  private static final long OLDEST_MOVED_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
-
   /** A connection that ignores Retry-After is refused no more often than this. */
-  private static final long BETWEEN_REFUSALS_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long BETWEEN_REFUSALS_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
@@ -58,6 +56,8 @@ public final class Call implements AutoCloseable {
   private @Nullable Deadline deadline;
   private Lane.@Nullable Ticket ticket;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private final List<Lane.Ticket> kept = new ArrayList<>(0);
+  private long timeoutMillis;
   private boolean light;
   private boolean heavy;
   private volatile String text = "";
@@ -151,9 +151,10 @@ public final class Call implements AutoCloseable {
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
     // A write queues with the queries first, so that a surge sheds the same share of both.
     boolean write = kind == Admission.Kind.WRITE;
-    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind));
+    timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
+    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), 0);
     light = kind == Admission.Kind.LIGHT;
-    deadline = exchange.limitTo(parameters().millis("timeout", usualTimeoutMillis));
+    deadline = exchange.limitTo(timeoutMillis);
     text = description;
     backend.running().add(this);
     awaitTurn(ticket);
@@ -163,9 +164,10 @@ public final class Call implements AutoCloseable {
     Fiber.queueUp();
   }
 
-  private Lane.Ticket ticketFor(Lane lane) {
+  private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
     try {
-      return lane.enter(client);
+      return lane.enter(
+          client, ageNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - ageNanos());
     } catch (HindsightException refusal) {
       long sinceNanos = exchange.nanosSinceRefusal();
       if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
@@ -178,9 +180,17 @@ public final class Call implements AutoCloseable {
     }
   }
 
+  private long ageNanos() {
+    return System.nanoTime() - exchange.arrivalNanos();
+  }
+
+  /**
+   * To a loop that is behind, every store seems late, and moving would only let more queries in.
+   */
   private boolean awaitStore(String store) {
     return light
-        && System.nanoTime() - exchange.arrivalNanos() < OLDEST_MOVED_NANOS
+        && ageNanos() < Lane.MOST_WAIT_NANOS
+        && !requireNonNull(ticket).isHeldUp()
         && moveTo(backend.admission().congested(store, exchange.loop()));
   }
 
@@ -218,11 +228,20 @@ public final class Call implements AutoCloseable {
     return query(parsed, dataset, null);
   }
 
-  /** Takes a place in a lane, having left the last one, and says whether it had to wait. */
+  /**
+   * Takes a place in another lane, and says whether it had to wait. A request that is too old to be
+   * refused keeps its last place too, so that newer ones are refused in its stead.
+   */
   public boolean moveTo(Lane lane) {
     light = false;
-    leaveLane();
-    ticket = ticketFor(lane);
+    Lane.Ticket last = requireNonNull(ticket);
+    long ageNanos = ageNanos();
+    if (ageNanos > Lane.MOST_WAIT_NANOS) {
+      kept.add(last);
+    } else {
+      last.moveOn();
+    }
+    ticket = ticketFor(lane, ageNanos);
     boolean waited = awaitTurn(ticket);
     if (waited) {
       Fiber.queueUp();
@@ -239,13 +258,6 @@ public final class Call implements AutoCloseable {
     Fiber.promptly(() -> exchange.await(place.admitted()));
     waiting = false;
     return true;
-  }
-
-  private void leaveLane() {
-    if (ticket != null) {
-      ticket.leave();
-      ticket = null;
-    }
   }
 
   /** Runs a parser here if its text is short, and otherwise on another thread. */
@@ -320,7 +332,7 @@ public final class Call implements AutoCloseable {
         "id",
         id(),
         "seconds",
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.arrivalNanos()) / 1000.0,
+        TimeUnit.NANOSECONDS.toMillis(ageNanos()) / 1000.0,
         "state",
         waiting ? "waiting" : "running",
         "client",
@@ -336,6 +348,9 @@ public final class Call implements AutoCloseable {
     if (deadline != null) {
       backend.running().remove(this);
     }
-    leaveLane();
+    if (ticket != null) {
+      ticket.leave();
+    }
+    kept.forEach(Lane.Ticket::moveOn);
   }
 }

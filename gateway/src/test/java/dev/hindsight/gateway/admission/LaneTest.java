@@ -32,9 +32,10 @@ class LaneTest implements Lane.Clock {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos));
   private final Random random = new Random(1);
-  private final Lane lane = new Lane("queries", new Lane.Size(96, 192, 4096), this);
+  private final Lane lane = new Lane("queries", new Lane.Size(96, 192, 4096, 0.125), this);
   private final List<Served> served = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
+  private long timeoutNanos = 300 * SECOND;
   private long now;
   private long lateNanos;
   private long serverFreeNanos;
@@ -66,17 +67,22 @@ class LaneTest implements Lane.Clock {
   private void arrive(String client) {
     long arrival = now;
     try {
-      lane.enter(client)
+      lane.enter(client, 0, timeoutNanos)
           .admitted()
           .thenAccept(
               ticket -> {
                 serverFreeNanos = Math.max(now, serverFreeNanos) + costNanos;
-                after(
+                promptlyAfter(
                     serverFreeNanos - now,
                     () -> {
                       served.add(new Served(client, arrival, now - arrival));
                       ticket.leave();
                     });
+              })
+          .exceptionally(
+              _ -> {
+                refused.add(client);
+                return null;
               });
     } catch (HindsightException _) {
       refused.add(client);
@@ -104,11 +110,12 @@ class LaneTest implements Lane.Clock {
   @Test
   void aWaitEndsOnTimeHoweverFarBehindTheLoopIs() {
     lateNanos = 2 * SECOND;
-    for (int i = 0; i < 96; i++) {
-      lane.enter("a");
-    }
+    timeoutNanos = 10 * SECOND;
+    IntStream.range(0, Width.LEAST).forEach(_ -> lane.enter("a", 0, timeoutNanos));
     CompletableFuture<Long> refusedNanos =
-        lane.enter("a").admitted().handle((ticket, _) -> ticket == null ? now : -1);
+        lane.enter("a", 0, timeoutNanos)
+            .admitted()
+            .handle((ticket, _) -> ticket == null ? now : -1);
     run();
 
     assertEquals(SECOND, refusedNanos.join(), 100.0 * MILLI);
@@ -157,7 +164,7 @@ class LaneTest implements Lane.Clock {
     Lane slow =
         new Lane(
             "queries",
-            new Lane.Size(96, 192, 4096),
+            new Lane.Size(96, 192, 4096, 0.125),
             new Lane.Clock() {
               @Override
               public long nanos() {
@@ -181,7 +188,7 @@ class LaneTest implements Lane.Clock {
           () -> {
             try {
               if (open[0] < 60) {
-                slow.enter("a")
+                slow.enter("a", 0, timeoutNanos)
                     .admitted()
                     .thenAccept(
                         ticket -> {
@@ -216,10 +223,87 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
-  void aLaneThatHasJustStartedQueuesFew() {
+  void aLaneThatHasJustStartedServesAFullWidthOfPatientRequestsHoweverSlowly() {
+    lateNanos = 300 * MILLI;
+    costNanos = SECOND / 10;
     IntStream.range(0, 1000).forEach(_ -> arrive("a"));
+    assertEquals(Width.LEAST, lane.running());
+    run();
 
-    assertEquals(1000 - 96 - 32, refused.size());
+    assertEquals(96, served.size());
+    assertEquals(1000 - 96, refused.size());
+  }
+
+  @Test
+  void aColdLoopTakesNoMoreThanItCanFinishInTime() {
+    timeoutNanos = 10 * SECOND;
+    lateNanos = 200 * MILLI;
+    costNanos = SECOND / 8;
+    offer("a", 40.0 / CAPACITY, 0, 30);
+    run();
+
+    assertTrue(latencies("a", 0, 30).getMax() < 3 * SECOND, latencies("a", 0, 30).toString());
+    assertTrue(served.size() > 0.95 * 8 * 30, served.size() + " served");
+  }
+
+  @Test
+  void requestsThatOnlyWaitForOtherNodesRunAtFullWidth() {
+    IntStream.range(0, 90).forEach(_ -> askRemotely());
+    int[] running = {0};
+    after(3 * SECOND, () -> running[0] = lane.running());
+    run();
+
+    assertEquals(90, running[0]);
+  }
+
+  private void askRemotely() {
+    lane.enter("a", 0, timeoutNanos)
+        .admitted()
+        .thenAccept(
+            ticket ->
+                after(
+                    300 * MILLI,
+                    () -> {
+                      ticket.leave();
+                      if (now < 4 * SECOND) {
+                        askRemotely();
+                      }
+                    }));
+  }
+
+  @Test
+  void aSurgeIsShedBeforeItHasTakenManyConnections() {
+    costNanos = SECOND / 1500;
+    offer("a", 600.0 / CAPACITY, 0, 3);
+    offer("a", 7500.0 / CAPACITY, 3, 4);
+    int[] most = {0};
+    for (long at = 3 * SECOND; at < 4 * SECOND; at += MILLI) {
+      after(at, () -> most[0] = Math.max(most[0], lane.running() + lane.waiting()));
+    }
+    run();
+
+    assertTrue(most[0] < 160, most[0] + " at once");
+  }
+
+  @Test
+  void aBurstOutOfSilenceIsServed() {
+    offer("a", 0.2, 0, 2);
+    after(4 * SECOND, () -> IntStream.range(0, 1000).forEach(_ -> arrive("a")));
+    run();
+
+    assertEquals(List.of(), refused);
+  }
+
+  @Test
+  void aQueueTooSlowForADeadlineRefusesOnlyRequestsThatAreStillYoung() {
+    Lane rivals = new Lane("updates", new Lane.Size(1, 0, 1024, 0.125), this);
+    IntStream.range(0, 10).forEach(_ -> rivals.enter("a", 0, 10 * SECOND));
+    now += 2 * SECOND;
+
+    assertThrows(HindsightException.class, () -> rivals.enter("a", 0, 10 * SECOND));
+    rivals.enter("a", 0, 300 * SECOND);
+    rivals.enter("a", 2 * SECOND, 8 * SECOND);
+    assertEquals(11, rivals.waiting());
   }
 
   @Test
@@ -237,7 +321,7 @@ class LaneTest implements Lane.Clock {
 
   @Test
   void stuckRequestsMakeWayForOthers() {
-    IntStream.range(0, 96).forEach(_ -> lane.enter("stuck"));
+    IntStream.range(0, 96).forEach(_ -> lane.enter("stuck", 0, timeoutNanos));
     arrive("a");
     run();
     assertEquals(1, served.size());
@@ -245,9 +329,9 @@ class LaneTest implements Lane.Clock {
 
   @Test
   void aWaiterIsRefusedOnceItHasWaitedTooLong() {
-    IntStream.range(0, 100).forEach(_ -> lane.enter("quick").leave());
-    IntStream.range(0, 400).forEach(_ -> lane.enter("stuck"));
-    Lane.Ticket last = lane.enter("stuck");
+    IntStream.range(0, 100).forEach(_ -> lane.enter("quick", 0, timeoutNanos).leave());
+    IntStream.range(0, 400).forEach(_ -> lane.enter("stuck", 0, timeoutNanos));
+    Lane.Ticket last = lane.enter("stuck", 0, timeoutNanos);
     run();
     assertEquals(
         ErrorCode.OVERLOADED, HindsightException.of(last.admitted().exceptionNow()).code());
@@ -256,14 +340,14 @@ class LaneTest implements Lane.Clock {
 
   @Test
   void aWaiterThatLeavesFreesItsRoomAndIsNeverAdmitted() {
-    Lane narrow = new Lane("loads", new Lane.Size(1, 0, 1), this);
-    Lane.Ticket first = narrow.enter("a");
-    Lane.Ticket second = narrow.enter("a");
+    Lane narrow = new Lane("loads", new Lane.Size(1, 0, 1, 0.5), this);
+    Lane.Ticket first = narrow.enter("a", 0, timeoutNanos);
+    Lane.Ticket second = narrow.enter("a", 0, timeoutNanos);
     assertEquals(
         ErrorCode.OVERLOADED,
-        assertThrows(HindsightException.class, () -> narrow.enter("a")).code());
+        assertThrows(HindsightException.class, () -> narrow.enter("a", 0, timeoutNanos)).code());
     second.leave();
-    Lane.Ticket third = narrow.enter("a");
+    Lane.Ticket third = narrow.enter("a", 0, timeoutNanos);
     first.leave();
     assertFalse(second.admitted().isDone());
     assertTrue(third.admitted().isDone());

@@ -1,0 +1,67 @@
+package dev.hindsight.gateway.admission;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many requests a lane runs at once. Running more than an event loop can keep up with finishes
+ * none sooner and makes all late, when it is too late to refuse them. So a lane starts narrow and
+ * each request that ends widens it by one, unless the loop held that request up: that narrows it by
+ * one. A request that merely waited for another node narrows nothing.
+ */
+final class Width {
+  static final int LEAST = 8;
+
+  /** A timer that is later than this shows that the loop is behind. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  private final int most;
+  private int current;
+  private long behindNanos;
+  private long dueNanos;
+  private boolean timing;
+
+  Width(int first, int most) {
+    this.most = most;
+    current = first;
+  }
+
+  int current() {
+    return current;
+  }
+
+  /** Notes a timer that queues for the loop as requests do. */
+  void timerSet(long forNanos) {
+    dueNanos = forNanos;
+    timing = true;
+  }
+
+  void timerRang(long now) {
+    behindNanos = behindNanos(now);
+    timing = false;
+  }
+
+  boolean isTiming() {
+    return timing;
+  }
+
+  /** For how long in all the loop has been seen to be behind. */
+  long behindNanos(long now) {
+    return behindNanos + (timing && now - dueNanos > LATE_NANOS ? now - dueNanos : 0);
+  }
+
+  /**
+   * Whether a request has run for long, and the loop was behind for a quarter of that time.
+   *
+   * @param behindBefore {@link #behindNanos} as it started
+   */
+  boolean holdsUp(long startNanos, long behindBefore, long now) {
+    long ranNanos = now - startNanos;
+    return ranNanos > BRISK_NANOS && behindNanos(now) - behindBefore > ranNanos / 4;
+  }
+
+  void finished(boolean heldUp) {
+    current = Math.min(most, heldUp ? Math.max(LEAST, current - 1) : current + 1);
+  }
+}
