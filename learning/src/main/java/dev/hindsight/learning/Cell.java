@@ -45,6 +45,9 @@ final class Cell {
   /** Whether so little is known that each run should be reported whole. */
   volatile boolean rare = true;
 
+  /** The query that a trial is running, or ran last. */
+  volatile @Nullable Query replaying;
+
   /** Owned by the learning thread. */
   final Study study = new Study();
 
@@ -87,6 +90,15 @@ final class Cell {
     }
     heavyConstants.add(Arrays.hashCode(query.parameters()));
     hasHeavyConstants = true;
+  }
+
+  /** No trial goes on with a query that its user gave up. Call it on the learning thread. */
+  void abandon(Query query) {
+    study.panel.withdraw(query);
+    Query replay = replaying;
+    if (replay != null && Arrays.equals(replay.parameters(), query.parameters())) {
+      replay.deadline().cancel();
+    }
   }
 
   void forgetHeavy() {

@@ -62,6 +62,14 @@ final class Contest {
     return challenger / Math.max(1, incumbent);
   }
 
+  /** The ratio for the middle query, which a few heavy ones cannot move. */
+  double medianRatio() {
+    return pairs.stream()
+        .mapToDouble(pair -> pair[0] / Math.max(1, pair[1]))
+        .sorted()
+        .toArray()[pairs.size() / 2];
+  }
+
   double meanMicros() {
     return challenger / pairs.size();
   }
@@ -81,7 +89,8 @@ final class Contest {
 
   /** Only once the pairs weigh as much as a mean run, lest light queries alone decide. */
   boolean isWon() {
-    return incumbent >= 2 * slack
+    return !pairs.isEmpty()
+        && incumbent >= 2 * slack
         && incumbent - challenger >= LEAST_SAVING_MICROS * pairs.size()
         && upperBound() < MARGIN;
   }

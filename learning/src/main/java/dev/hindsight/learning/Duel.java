@@ -11,38 +11,55 @@ final class Duel {
     UNDECIDED
   }
 
-  static final int MAX_PAIRS = 15;
-
-  /** A turn in which neither run finishes gives no pair. */
-  static final int MAX_TURNS = MAX_PAIRS + 3;
-
   /** Closer latencies than this are a tie, which the plan that does less work keeps. */
   private static final double TOLERANCE = 1.1;
 
-  private static final int LEAD_TO_HOLD = 2;
-  private static final int DEFICIT_TO_FAIL = 5;
-
-  private static final int LEAD_TO_ENTER = 4;
+  private static final int ROUT_POINTS = 2;
+  private static final int SPARE_TURNS = 3;
 
   private final double tolerance;
   private final int leadToHold;
+  private final int deficitToFail;
+  private final int maxPairs;
+  private final int leadAtTheEnd;
   private int pairs;
   private int lead;
+  private boolean endedEarly;
 
-  Duel() {
-    this(TOLERANCE, LEAD_TO_HOLD);
-  }
-
-  private Duel(double tolerance, int leadToHold) {
+  private Duel(
+      double tolerance, int leadToHold, int deficitToFail, int maxPairs, int leadAtTheEnd) {
     this.tolerance = tolerance;
     this.leadToHold = leadToHold;
+    this.deficitToFail = deficitToFail;
+    this.maxPairs = maxPairs;
+    this.leadAtTheEnd = leadAtTheEnd;
+  }
+
+  /** Short, because nearly all are won. Losing it only leads to {@link #forRevocation}. */
+  static Duel forRenewal() {
+    return new Duel(TOLERANCE, 2, 5, 14, 0);
+  }
+
+  /** Long, so that neither noise nor a lucky start decides. */
+  static Duel forRevocation() {
+    return new Duel(TOLERANCE, 8, 12, 60, 0);
   }
 
   /**
    * Harder to win than the duel that keeps a plan, so that one on the edge does not come and go.
    */
   static Duel forEntry() {
-    return new Duel(1, LEAD_TO_ENTER);
+    return new Duel(1, 7, 4, 24, 6);
+  }
+
+  /** A turn in which neither run finishes gives no pair. */
+  int maxTurns() {
+    return maxPairs + SPARE_TURNS;
+  }
+
+  /** Lets the pairs so far decide, if there are any. */
+  void endEarly() {
+    endedEarly = pairs > 0;
   }
 
   void add(long learnedNanos, long baselineNanos) {
@@ -53,7 +70,7 @@ final class Duel {
   /** The baseline had done twice the work, had taken longer, and had still not finished. */
   void addRout() {
     pairs++;
-    lead += LEAD_TO_HOLD;
+    lead += ROUT_POINTS;
   }
 
   int pairs() {
@@ -61,9 +78,15 @@ final class Duel {
   }
 
   Verdict verdict() {
-    if (lead >= leadToHold || (pairs >= MAX_PAIRS && lead >= leadToHold - LEAD_TO_HOLD)) {
+    if (lead >= leadToHold) {
       return Verdict.HOLDS;
     }
-    return lead <= -DEFICIT_TO_FAIL || pairs >= MAX_PAIRS ? Verdict.FAILS : Verdict.UNDECIDED;
+    if (lead <= -deficitToFail) {
+      return Verdict.FAILS;
+    }
+    if (pairs < maxPairs && !endedEarly) {
+      return Verdict.UNDECIDED;
+    }
+    return lead * maxPairs >= leadAtTheEnd * pairs ? Verdict.HOLDS : Verdict.FAILS;
   }
 }

@@ -103,7 +103,11 @@ final class Execution {
       sink.plan(plan.id(), source);
       return engine.run(query, plan, budget, this::overrun, sink);
     } catch (HindsightException failure) {
-      report(Fold.failure(cell, plan, query), 0, null);
+      boolean gaveUp =
+          failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;
+      recorder.whole(
+          new Observation(
+              cell, selection, Fold.failure(cell, plan, query), query, 0, 0, null, gaveUp));
       // What the baseline can answer must not fail because another plan needs more memory.
       if (failure.code() != ErrorCode.MEMORY_LIMIT
           || plan.id().equals(selection.baseline().id())
@@ -153,6 +157,6 @@ final class Execution {
   }
 
   private void report(Sample sample, double micros, @Nullable Choices rescue) {
-    recorder.whole(new Observation(cell, selection, sample, query, micros, 0, rescue));
+    recorder.whole(new Observation(cell, selection, sample, query, micros, 0, rescue, false));
   }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Explorer {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final double SHARE_OF_WORK = 0.02;
-  private static final double SHARE_OF_SAVINGS = 0.05;
+  private static final double SHARE_OF_SAVINGS = 0.02;
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 2_000_000;
 
@@ -34,7 +34,12 @@ final class Explorer {
 
   private static final double MOST_REWARD_MICROS = 100_000;
   private static final double CLEAR_GAIN = 1.7;
+
+  /** A narrow winner must be quicker on at least this many different queries. */
+  private static final int LEAST_QUERIES_TO_ENTER = 7;
+
   private static final int MAX_RUNNING = 16;
+  private static final int WIDENING = 3;
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
   private static final int FREE_MISSES = 3;
@@ -59,6 +64,9 @@ final class Explorer {
   private double purseMicros = FULL_PURSE_MICROS;
   private int running;
 
+  /** How many may run at once. Only searches that keep winning may make users feel them. */
+  private int width = MAX_RUNNING;
+
   Explorer(Laboratory laboratory, Selector selector, Guard guard) {
     this.laboratory = laboratory;
     this.selector = selector;
@@ -81,7 +89,7 @@ final class Explorer {
   /** Starts as many trials as there is room and budget for. */
   void advance() {
     long start = System.nanoTime();
-    while (running < MAX_RUNNING && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS) {
+    while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS) {
       Cell cell =
           waiting.stream()
               .filter(candidate -> !candidate.study.onTrial)
@@ -123,12 +131,16 @@ final class Explorer {
     cell.fanOuts = Map.copyOf(cell.study.history.steps());
     Choices candidate = Candidates.next(cell, selection, selector.beliefs(cell));
     double planningMicros = threadMicros() - start;
-    if (candidate == null || selection.pinned()) {
-      missed(cell, planningMicros);
+    if (candidate == null || selection.pinned() || cell.study.panel.isEmpty()) {
+      missed(cell, planningMicros, true);
       return;
     }
     PreparedPlan challenger = cell.prepare(candidate);
-    List<Study.Recent> panel = cell.study.shuffledPanel();
+    List<Panel.Recent> panel = cell.study.panel.shuffled();
+    // Set aside until it ends, or many heavy searches could start on the same money.
+    double stake =
+        Math.min(Trial.BUDGET_MICROS, panel.stream().mapToDouble(Panel.Recent::micros).sum() / 2);
+    purseMicros -= stake;
     running++;
     cell.study.onTrial = true;
     laboratory
@@ -142,6 +154,7 @@ final class Explorer {
         .thenAccept(
             outcome -> {
               running--;
+              deposit(stake);
               cell.study.onTrial = false;
               judge(
                   cell,
@@ -160,12 +173,16 @@ final class Explorer {
     if (contest == null
         || !contest.isWon()
         || challenger.id().equals(selection.baseline().id())
-        || (!cell.study.revoked && gain(cell, selection, contest) >= CLEAR_GAIN)) {
+        || isClearWin(cell, selection, contest)) {
       return CompletableFuture.completedFuture(
           new Laboratory.Outcome<>(
               contest == null ? null : new Result(contest, false), tried.spentMicros()));
     }
-    List<Trial.Bout> bouts = Trial.Bout.all(cell, selection, challenger);
+    if (cell.study.panel.size() < LEAST_QUERIES_TO_ENTER) {
+      return CompletableFuture.completedFuture(new Laboratory.Outcome<>(null, tried.spentMicros()));
+    }
+    List<Trial.Bout> bouts =
+        Trial.Bout.all(cell, selection, challenger, cell.study.panel.shuffled());
     return laboratory
         .run(
             cell,
@@ -178,16 +195,22 @@ final class Explorer {
                     timed.result(), tried.spentMicros() + timed.spentMicros()));
   }
 
-  /** The baseline's work over the challenger's. */
-  private static double gain(Cell cell, Selection tried, Contest contest) {
-    return (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, contest.ratio());
+  /** Whether even a middling query needs so much less work that it will be quicker too. */
+  private static boolean isClearWin(Cell cell, Selection tried, Contest contest) {
+    return !cell.study.revoked
+        && gain(cell, tried, Math.max(contest.ratio(), contest.medianRatio())) >= CLEAR_GAIN;
+  }
+
+  /** The baseline's work over that of a challenger which needs this share of the incumbent's. */
+  private static double gain(Cell cell, Selection tried, double ratio) {
+    return (tried.isLearned() ? cell.study.gain : 1) / Math.max(1e-6, ratio);
   }
 
   private void judge(
       Cell cell, Selection tried, PreparedPlan challenger, @Nullable Result result, double micros) {
     Selection now = cell.selected();
     if (result == null || now.plan() != tried.plan() || now.pinned()) {
-      missed(cell, micros);
+      missed(cell, micros, false);
       return;
     }
 
@@ -202,9 +225,10 @@ final class Explorer {
     if (contest.isWon() && !result.slow()) {
       String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
-      cell.study.gain = gain(cell, tried, contest);
+      cell.study.gain = gain(cell, tried, contest.ratio());
       double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
+      width = Math.min(MAX_RUNNING, width + WIDENING);
       cell.study.misses = 0;
       enlist(cell);
       return;
@@ -212,23 +236,25 @@ final class Explorer {
     if (result.slow()) {
       cell.study.reject(
           challenger.choices(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == Study.PANEL_SIZE) {
+    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == Panel.SIZE) {
       cell.study.reject(challenger.choices(), "not clearly better: needed at least " + evidence);
     }
-    missed(cell, micros);
+    width = Math.max(1, width - 1);
+    missed(cell, micros, micros < Trial.BUDGET_MICROS);
   }
 
-  private void missed(Cell cell, double micros) {
+  /** Unless {@code mayGoOn}, the next search waits for more of the cell's queries. */
+  private void missed(Cell cell, double micros, boolean mayGoOn) {
     Study study = cell.study;
     purseMicros -= micros;
     study.lastSearchMicros = micros;
     if (study.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
       study.verdicts.clear();
     }
-    if (++study.misses < FREE_MISSES) {
-      enlist(cell);
-    } else {
+    if (++study.misses >= FREE_MISSES) {
       study.microsSinceSearch = 0;
+    } else if (mayGoOn) {
+      enlist(cell);
     }
   }
 }

@@ -89,7 +89,7 @@ final class Fold {
             new Moments(count, logLatency, logLatencySquares));
     List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
     Sample sample = sample(Sample.Kind.FOLDED, cell, plan, query, runs, steps);
-    return new Observation(cell, selection, sample, query, queryMicros, covered, null);
+    return new Observation(cell, selection, sample, query, queryMicros, covered, null, false);
   }
 
   private static Sample sample(

@@ -186,22 +186,26 @@ final class Guard {
   private void check(Cell cell) {
     Selection selection = cell.selected();
     PreparedPlan plan = guarded(selection);
-    if (plan == null || !cell.study.lease.isDue()) {
+    if (plan == null || !cell.study.lease.isDue() || cell.study.panel.isEmpty()) {
       return;
     }
     Map<Cell, PreparedPlan> tried = new LinkedHashMap<>();
     for (Cell member : companions(cell)) {
       tried.put(member, member.selected().plan());
     }
+    Study study = cell.study;
+    boolean doubted = study.lease.isDoubted();
+    Duel duel = doubted ? Duel.forRevocation() : Duel.forRenewal();
     List<Trial.Bout> bouts =
         tried.size() > 1
-            ? draw(List.copyOf(tried.keySet()))
-            : Trial.Bout.all(cell, selection, plan);
+            ? draw(List.copyOf(tried.keySet()), duel.maxTurns())
+            : Trial.Bout.all(
+                cell, selection, plan, doubted ? study.panel.lately() : study.panel.latest());
     tried.put(cell, plan);
     running++;
     cell.study.onTrial = true;
     laboratory
-        .run(cell, trial -> trial.duel(new Duel(), bouts))
+        .run(cell, trial -> trial.duel(duel, bouts))
         .thenAccept(
             outcome -> {
               running--;
@@ -209,7 +213,7 @@ final class Guard {
               tried.forEach(
                   (member, its) -> {
                     if (guarded(member.selected()) == its) {
-                      judge(member, its, outcome.result(), tried.size() == 1);
+                      judge(member, its, outcome.result(), doubted);
                     }
                   });
               advance();
@@ -232,11 +236,11 @@ final class Guard {
   }
 
   /** Recent queries of several classes, in proportion to their traffic. */
-  private static List<Trial.Bout> draw(List<Cell> cells) {
+  private static List<Trial.Bout> draw(List<Cell> cells, int count) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long total = cells.stream().mapToLong(cell -> cell.study.lease.weight()).sum();
     List<Trial.Bout> bouts = new ArrayList<>();
-    while (bouts.size() < Duel.MAX_TURNS) {
+    while (bouts.size() < count) {
       Iterator<Cell> rest = cells.iterator();
       Cell cell = rest.next();
       for (long ticket = random.nextLong(total);
@@ -245,23 +249,23 @@ final class Guard {
         ticket -= cell.study.lease.weight();
       }
       Selection selection = cell.selected();
-      bouts.add(new Trial.Bout(cell, selection, selection.plan(), cell.study.latest().getFirst()));
+      bouts.add(
+          new Trial.Bout(cell, selection, selection.plan(), cell.study.panel.latest().getFirst()));
     }
     return bouts;
   }
 
-  private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel, boolean alone) {
+  private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel, boolean decisive) {
     if (duel == null || duel.verdict() == Duel.Verdict.UNDECIDED) {
       cell.study.lease.postpone(System.nanoTime());
-    } else if (duel.verdict() == Duel.Verdict.FAILS
-        && (cell.study.lease.doubt(System.nanoTime()) || !alone)) {
+    } else if (duel.verdict() == Duel.Verdict.FAILS && !decisive) {
       doubts++;
+      cell.study.lease.doubt(System.nanoTime());
       waiting.add(cell); // A rare shape must not wait for its next query.
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
       String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";
-      cell.study.revoked = true;
-      cell.study.suggestion = plan.choices();
+      cell.study.revoke(plan.choices());
       decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {
       renewals++;

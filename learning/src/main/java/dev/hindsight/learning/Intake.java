@@ -36,6 +36,9 @@ final class Intake {
     observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
     runs.keySet().forEach(cell -> noticeChangedData(cell, nowNanos));
     observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L), nowNanos));
+    observations.stream()
+        .filter(Observation::abandoned)
+        .forEach(seen -> seen.cell().abandon(seen.query()));
     for (Cell cell : runs.keySet()) {
       Study study = cell.study;
       cell.rare =
@@ -78,7 +81,8 @@ final class Intake {
     if (cell.shape.isReplayable) {
       // A copy that keeps nothing of its request alive.
       Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
-      study.offer(new Study.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
+      study.panel.offer(
+          new Panel.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
     }
     if (seen.rescue() != null) {
       replanned++;

@@ -3,6 +3,7 @@ package dev.hindsight.learning;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.QueryEngine;
@@ -48,12 +49,18 @@ final class Laboratory {
 
   /** Runs one trial. The future completes, never exceptionally, on the learning thread. */
   <T> CompletableFuture<Outcome<T>> run(Cell cell, Function<Trial, T> experiment) {
-    return start(cell, experiment, trial -> absorb(cell, trial));
+    return start(
+        cell,
+        Trial.BUDGET_MICROS,
+        Deadline.afterMillis(Trial.DEADLINE_MILLIS),
+        experiment,
+        trial -> absorb(cell, trial));
   }
 
-  /** The same, but nothing is learned from it. */
-  <T> CompletableFuture<Outcome<T>> measure(Cell cell, Function<Trial, T> experiment) {
-    return start(cell, experiment, Trial::spentMicros);
+  /** The same with no budget but a deadline, and nothing is learned from it. */
+  <T> CompletableFuture<Outcome<T>> measure(
+      Cell cell, Deadline deadline, Function<Trial, T> experiment) {
+    return start(cell, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);
   }
 
   long runs() {
@@ -65,12 +72,17 @@ final class Laboratory {
   }
 
   private <T> CompletableFuture<Outcome<T>> start(
-      Cell cell, Function<Trial, T> experiment, Function<Trial, Double> settle) {
+      Cell cell,
+      double budgetMicros,
+      Deadline deadline,
+      Function<Trial, T> experiment,
+      Function<Trial, Double> settle) {
     AtomicReference<@Nullable Trial> begun = new AtomicReference<>();
     return Fiber.start(
             loops.next(),
             () -> {
-              Trial trial = new Trial(engine, cell, Fiber.await(snapshots.get()));
+              Trial trial =
+                  new Trial(engine, cell, Fiber.await(snapshots.get()), budgetMicros, deadline);
               begun.set(trial);
               return experiment.apply(trial);
             })

@@ -10,11 +10,12 @@ import dev.hindsight.learning.history.Moments;
  * #GRACE_NANOS} from then.
  */
 final class Lease {
-  static final long TERM_NANOS = 44_000_000_000L;
-  static final long GRACE_NANOS = 16_000_000_000L;
+  static final long TERM_NANOS = 38_000_000_000L;
+  static final long GRACE_NANOS = 14_000_000_000L;
 
   private static final long EARLIEST_RENEWAL_NANOS = 14_000_000_000L;
-  private static final long RENEWAL_WINDOW_NANOS = 14_000_000_000L;
+  private static final long RENEWAL_WINDOW_NANOS =
+      TERM_NANOS - GRACE_NANOS - EARLIEST_RENEWAL_NANOS;
   private static final long RETRY_NANOS = 1_000_000_000L;
 
   private static final double MOST_DRIFT = Math.log(1.4);
@@ -84,16 +85,18 @@ final class Lease {
   }
 
   /**
-   * A trial has failed. One bad moment can do that, so the first time it returns true and calls for
-   * another soon. That extends nothing.
+   * A trial has failed. One bad moment can do that, so this calls for a longer one soon. It extends
+   * nothing.
    */
-  boolean doubt(long nowNanos) {
-    boolean first = !doubted;
+  void doubt(long nowNanos) {
     doubted = true;
     dueNanos = due ? dueNanos : nowNanos;
     due = true;
     postpone(nowNanos);
-    return first;
+  }
+
+  boolean isDoubted() {
+    return doubted;
   }
 
   void count(Moments logWork) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param micros the work that this one query took, in all its attempts
  * @param covered how many of the runs their forecast's interval held
  * @param rescue the plan that finished a run which its first plan did not
+ * @param abandoned whether the query was cancelled or ran past its deadline
  */
 record Observation(
     Cell cell,
@@ -20,4 +21,5 @@ record Observation(
     Query query,
     double micros,
     long covered,
-    @Nullable Choices rescue) {}
+    @Nullable Choices rescue,
+    boolean abandoned) {}

@@ -3,6 +3,7 @@ package dev.hindsight.learning;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.ClassHistory;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
  */
 final class Regret {
   private static final int MAX_SECONDS = 600;
+  private static final long MAX_CLASS_MILLIS = 60_000;
   private static final int WORKERS = 4;
   private static final int ATTEMPTS = 90;
   private static final double BASELINE_CUT_OFF = 200;
@@ -94,10 +96,13 @@ final class Regret {
       return CompletableFuture.completedFuture(true);
     }
     Cell cell = subject.cell();
-    List<Study.Recent> panel = cell.study.shuffledPanel();
+    List<Panel.Recent> panel = cell.study.panel.shuffled();
     List<Choices> proven = Candidates.proven(cell, cell.selected()).toList();
     return laboratory
-        .measure(cell, trial -> search(trial, subject, proven, panel))
+        .measure(
+            cell,
+            Deadline.afterMillis(MAX_CLASS_MILLIS),
+            trial -> search(trial, subject, proven, panel))
         .thenCompose(
             outcome -> {
               Optional.ofNullable(outcome.result()).ifPresent(findings::add);
@@ -106,7 +111,7 @@ final class Regret {
   }
 
   private Finding search(
-      Trial trial, Subject subject, List<Choices> proven, List<Study.Recent> panel) {
+      Trial trial, Subject subject, List<Choices> proven, List<Panel.Recent> panel) {
     Cell cell = subject.cell();
     Selection selection = subject.selection();
     double chosen = total(trial, selection.plan(), panel, Double.POSITIVE_INFINITY);
@@ -163,9 +168,9 @@ final class Regret {
 
   /** The work for all of the panel, or at least the limit. */
   private static double total(
-      Trial trial, PreparedPlan plan, List<Study.Recent> panel, double limit) {
+      Trial trial, PreparedPlan plan, List<Panel.Recent> panel, double limit) {
     double micros = 0;
-    for (Study.Recent recent : panel) {
+    for (Panel.Recent recent : panel) {
       Trial.Run run = trial.run(plan, recent, limit - micros);
       micros += run.micros();
       if (!run.stats().finished() || micros >= limit) {

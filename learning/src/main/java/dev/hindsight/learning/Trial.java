@@ -15,9 +15,12 @@ import java.util.List;
 
 /**
  * Shadow runs of a shape's recent queries on one snapshot. It runs in a fiber, and no user waits.
+ * However heavy the queries are, it stops at its budget of work and at its deadline.
  */
 final class Trial {
-  private static final long RUN_DEADLINE_MILLIS = 10_000;
+  static final double BUDGET_MICROS = 1_000_000;
+  static final long DEADLINE_MILLIS = 10_000;
+
   private static final double ROUT_FACTOR = 2;
   private static final double LEAST_CUT_OFF_MICROS = 200;
 
@@ -28,11 +31,10 @@ final class Trial {
   }
 
   /** One query of a duel, and the class whose plans it sets against each other. */
-  record Bout(Cell cell, Selection selection, PreparedPlan learned, Study.Recent recent) {
-    static List<Bout> all(Cell cell, Selection selection, PreparedPlan learned) {
-      return cell.study.latest().stream()
-          .map(recent -> new Bout(cell, selection, learned, recent))
-          .toList();
+  record Bout(Cell cell, Selection selection, PreparedPlan learned, Panel.Recent recent) {
+    static List<Bout> all(
+        Cell cell, Selection selection, PreparedPlan learned, List<Panel.Recent> queries) {
+      return queries.stream().map(recent -> new Bout(cell, selection, learned, recent)).toList();
     }
   }
 
@@ -40,10 +42,14 @@ final class Trial {
   private final Cell cell;
   private final Catalog snapshot;
   private final List<Sample> samples = new ArrayList<>();
-  private final List<Study.Recent> measured = new ArrayList<>();
+  private final List<Panel.Recent> measured = new ArrayList<>();
+  private final double budgetMicros;
+  private final Deadline deadline;
   private double spentMicros;
 
-  Trial(QueryEngine engine, Cell cell, Catalog snapshot) {
+  Trial(QueryEngine engine, Cell cell, Catalog snapshot, double budgetMicros, Deadline deadline) {
+    this.budgetMicros = budgetMicros;
+    this.deadline = deadline;
     this.engine = engine;
     this.cell = cell;
     this.snapshot = snapshot;
@@ -53,17 +59,20 @@ final class Trial {
    * Runs the challenger until it has won or lost. Work does not depend on the moment, so the
    * incumbent runs only where a user's query has not already shown what it needs.
    */
-  Contest challenge(PreparedPlan challenger, Selection selection, List<Study.Recent> panel) {
+  Contest challenge(PreparedPlan challenger, Selection selection, List<Panel.Recent> panel) {
     PreparedPlan incumbent = selection.plan();
     Contest contest =
-        new Contest(panel.stream().mapToDouble(Study.Recent::micros).average().orElse(0));
-    for (Study.Recent recent : panel) {
+        new Contest(panel.stream().mapToDouble(Panel.Recent::micros).average().orElse(0));
+    for (Panel.Recent recent : panel) {
       double needed =
           recent.plan().equals(incumbent.id())
               ? recent.micros()
               : run(incumbent, recent, Math.max(recent.micros(), selection.forecast().budget()))
                   .micros();
       Run run = run(challenger, recent, contest.cutOff(needed));
+      if (!run.stats().finished() && isSpent()) {
+        break; // It has not lost.
+      }
       contest.add(
           run.stats().finished()
               ? run.micros()
@@ -79,9 +88,13 @@ final class Trial {
   /** Times learned plans against their baselines, on these queries in turn. */
   Duel duel(Duel duel, List<Bout> bouts) {
     long lastNanos = 0;
-    for (int turn = 0; turn < Duel.MAX_TURNS && duel.verdict() == Duel.Verdict.UNDECIDED; turn++) {
+    for (int turn = 0; turn < duel.maxTurns() && duel.verdict() == Duel.Verdict.UNDECIDED; turn++) {
       Bout bout = bouts.get(turn % bouts.size());
-      Study.Recent recent = bout.recent();
+      Panel.Recent recent = bout.recent();
+      if (spentMicros + recent.micros() > budgetMicros) {
+        duel.endEarly();
+        break;
+      }
       PreparedPlan baseline = bout.selection().baseline();
       double limit = Math.max(ROUT_FACTOR * recent.micros(), bout.selection().forecast().budget());
       // Who goes first alternates, because the second finds the caches warm.
@@ -96,32 +109,33 @@ final class Trial {
           early != null
               && (early.stats().finished()
                   || (early.micros() >= cutOff && time(early, ours) >= time(ours, early)));
-      score(
-          duel,
-          ours,
-          enough
-              ? requireNonNull(early)
-              : run(bout.cell(), baseline, recent, cutOff, ours.nanos()));
+      Run theirs =
+          enough ? requireNonNull(early) : run(bout.cell(), baseline, recent, cutOff, ours.nanos());
+      if (ours.stats().finished() || !isSpent()) {
+        score(duel, ours, theirs);
+      }
     }
     return duel;
   }
 
-  Run run(PreparedPlan plan, Study.Recent recent, double cutOffMicros) {
+  Run run(PreparedPlan plan, Panel.Recent recent, double cutOffMicros) {
     return run(cell, plan, recent, cutOffMicros, 0);
   }
 
   /** It is cut off once it has passed both the work and the time. */
   private Run run(
-      Cell owner, PreparedPlan plan, Study.Recent recent, double cutOffMicros, long leastNanos) {
-    Query query = recent.query().replay(snapshot, Deadline.afterMillis(RUN_DEADLINE_MILLIS));
+      Cell owner, PreparedPlan plan, Panel.Recent recent, double cutOffMicros, long leastNanos) {
+    Query query = recent.query().replay(snapshot, deadline);
+    owner.replaying = query;
+    double leftMicros = budgetMicros - spentMicros;
     long start = System.nanoTime();
     RunStats stats =
         engine.run(
             query,
             plan,
-            cutOffMicros,
+            Math.min(cutOffMicros, leftMicros),
             soFar ->
-                System.nanoTime() - start < leastNanos
+                System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
                     ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
                     : 0,
             ResultSink.DISCARD);
@@ -129,7 +143,7 @@ final class Trial {
     spentMicros += run.micros();
     samples.add(Fold.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
     if (stats.finished()) {
-      measured.add(new Study.Recent(recent.query(), plan.id(), run.micros()));
+      measured.add(new Panel.Recent(recent.query(), plan.id(), run.micros()));
     }
     return run;
   }
@@ -139,12 +153,16 @@ final class Trial {
   }
 
   /** What each run that finished needed. */
-  List<Study.Recent> measured() {
+  List<Panel.Recent> measured() {
     return measured;
   }
 
   double spentMicros() {
     return spentMicros;
+  }
+
+  private boolean isSpent() {
+    return spentMicros >= budgetMicros;
   }
 
   private static void score(Duel duel, Run ours, Run theirs) {

@@ -40,14 +40,24 @@ class LeaseTest {
   void oneFailedTrialCallsForAnotherAndExtendsNothing() {
     Lease lease = new Lease();
     lease.renew(0);
-    assertTrue(lease.onTraffic(28 * SECOND, 1));
+    assertTrue(lease.onTraffic(24 * SECOND, 1));
 
-    assertTrue(lease.doubt(28 * SECOND));
+    lease.doubt(24 * SECOND);
 
-    assertTrue(lease.isPostponed(28 * SECOND));
-    assertTrue(lease.onTraffic(30 * SECOND, 1));
-    assertFalse(lease.doubt(30 * SECOND));
+    assertTrue(lease.isPostponed(24 * SECOND));
+    assertTrue(lease.onTraffic(26 * SECOND, 1));
+    assertTrue(lease.isDoubted());
     assertTrue(lease.hasLapsed(Lease.TERM_NANOS));
+  }
+
+  @Test
+  void aLeaseWonOnTheOldestEvidenceEndsWellWithinAMinuteOfIt() {
+    Lease lease = new Lease();
+    lease.renew(Panel.LATEST_NANOS);
+    for (long now = Panel.LATEST_NANOS; now <= 50 * SECOND; now += SECOND) {
+      lease.onTraffic(now, 1);
+    }
+    assertTrue(lease.hasLapsed(50 * SECOND));
   }
 
   @Test

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class StudyTest {
-  private final Study study = new Study();
+class PanelTest {
+  private final Panel panel = new Panel();
 
   @Test
   void aDuelSeesNoConstantsFromBeforeTheTrafficTurned() {
@@ -22,7 +22,7 @@ class StudyTest {
       offer(second < 100 ? "old" : "new", 6, second);
     }
 
-    assertEquals(Study.PANEL_SIZE, study.panel.size());
+    assertEquals(Panel.SIZE, panel.size());
     assertFalse(latest().isEmpty());
     assertFalse(latest().contains("old"));
   }
@@ -37,7 +37,7 @@ class StudyTest {
   }
 
   private List<String> latest() {
-    return study.latest().stream().map(Study.Recent::plan).sorted().toList();
+    return panel.latest().stream().map(Panel.Recent::plan).sorted().toList();
   }
 
   private void offer(String label, int runs, int second) {
@@ -53,6 +53,6 @@ class StudyTest {
             false,
             false,
             null);
-    study.offer(new Study.Recent(query, label, 1), runs, runs, TimeUnit.SECONDS.toNanos(second));
+    panel.offer(new Panel.Recent(query, label, 1), runs, runs, TimeUnit.SECONDS.toNanos(second));
   }
 }

@@ -1,0 +1,132 @@
+package dev.hindsight.learning;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The query is a cross join of a thousand million rows, which no trial may run to its end. */
+@Timeout(60)
+class TrialTest {
+  private static final double BUDGET_MICROS = 20_000;
+
+  private TestFederation stores;
+  private Query query;
+  private Cell cell;
+  private Selection selection;
+
+  @BeforeEach
+  void load(@TempDir Path folder) {
+    stores = new TestFederation(folder, 1);
+    stores.insert(
+        0,
+        IntStream.range(0, 1000)
+            .mapToObj(
+                it ->
+                    new Quad(
+                        Term.iri("urn:s" + it),
+                        Term.iri("urn:p"),
+                        Term.iri("urn:o" + it),
+                        Term.iri("urn:store:s0")))
+            .toList());
+    query =
+        stores.query(
+            Queries.parse("SELECT * { ?a <urn:p> ?b . ?c <urn:p> ?d . ?e <urn:p> ?f }", null));
+    cell = new KnownShape(query.shape()).cellOf(query);
+    selection =
+        Selection.ofBaseline(
+            stores.catalog(),
+            cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG)),
+            "",
+            0);
+  }
+
+  @AfterEach
+  void stop() {
+    stores.close();
+  }
+
+  @Test
+  void aSearchOnHeavyQueriesStopsAtItsBudgetWithNoVerdict() {
+    Trial trial = trial(BUDGET_MICROS);
+    List<Panel.Recent> panel = Collections.nCopies(Panel.SIZE, recent(1e9));
+
+    Contest contest = inFiber(() -> trial.challenge(selection.plan(), selection, panel)).join();
+
+    assertEquals(0, contest.pairs());
+    assertFalse(contest.isWon());
+    assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
+  }
+
+  @Test
+  void aDuelStopsAtItsBudgetToo() {
+    Trial trial = trial(BUDGET_MICROS);
+    List<Trial.Bout> bouts =
+        Trial.Bout.all(cell, selection, selection.plan(), List.of(recent(BUDGET_MICROS / 2)));
+
+    Duel duel = inFiber(() -> trial.duel(Duel.forRevocation(), bouts)).join();
+
+    assertEquals(Duel.Verdict.UNDECIDED, duel.verdict());
+    assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
+  }
+
+  @Test
+  void aQueryThatItsUserGaveUpLeavesThePanelAndEndsItsTrial() {
+    cell.study.panel.offer(recent(1), 1, 1, 0);
+    Trial trial = trial(Double.POSITIVE_INFINITY);
+    CompletableFuture<Trial.Run> run =
+        inFiber(() -> trial.run(selection.plan(), recent(1), Double.POSITIVE_INFINITY));
+    while (cell.replaying == null) {
+      Thread.onSpinWait();
+    }
+
+    cell.abandon(query);
+
+    assertTrue(cell.study.panel.isEmpty());
+    assertEquals(
+        ErrorCode.CANCELLED,
+        HindsightException.of(assertThrows(CompletionException.class, run::join)).code());
+  }
+
+  private Panel.Recent recent(double micros) {
+    return new Panel.Recent(query, selection.plan().id(), micros);
+  }
+
+  private Trial trial(double budgetMicros) {
+    return new Trial(
+        new QueryEngine(stores, Endpoints.NONE),
+        cell,
+        stores.catalog(),
+        budgetMicros,
+        Deadline.afterMillis(120_000));
+  }
+
+  private <T> CompletableFuture<T> inFiber(Supplier<T> body) {
+    return Fiber.start(stores.loops().next(), body);
+  }
+}
