@@ -57,6 +57,8 @@ public final class PlanCodec {
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
       case Plan.Correlated(var body, var keys, var slots) ->
           write(out.number(17), body).ints(keys).ints(slots);
+      case Plan.Beside(var body, var inputs, var outputs, var origin) ->
+          write(out.number(18), body).ints(inputs).ints(outputs).number(origin);
       case Plan.External _ ->
           throw new IllegalArgumentException("only a gateway can run this plan");
     };
@@ -107,6 +109,7 @@ public final class PlanCodec {
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
+      case 18 -> new Plan.Beside(child.get(), in.ints(), in.ints(), in.natural());
       default -> throw Decoder.malformed("unknown kind of plan");
     };
   }

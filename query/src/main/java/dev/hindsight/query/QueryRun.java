@@ -163,8 +163,12 @@ final class QueryRun extends Run implements AutoCloseable {
       calls.removeIf(ShardCall::isFinished);
     }
     calls.add(call);
-    stores |= 1L << shard.store();
+    reads(shard);
     keys += keyTerms;
+  }
+
+  void reads(Shard shard) {
+    stores |= 1L << shard.store();
   }
 
   void requested() {

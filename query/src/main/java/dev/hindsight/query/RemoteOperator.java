@@ -15,6 +15,7 @@ import dev.hindsight.query.plan.Leaves;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins batches to a fragment that stores run.
@@ -29,6 +30,7 @@ final class RemoteOperator implements Operator {
     final TupleSet keys = new TupleSet(fragment.keys().length);
     final Table rows = new Table(remote.tableSlots);
     final List<Sent> pending = new ArrayList<>();
+    ProbeOrder.@Nullable Probe probe;
     boolean mayLackStores;
     int unreadKeys;
     long bytes;
@@ -40,16 +42,26 @@ final class RemoteOperator implements Operator {
   private final Router router;
   private final boolean isCoverable;
 
+  /** Null unless one match for each key is enough. */
+  private final @Nullable ProbeOrder probeOrder;
+
   /**
    * Prepares a fragment.
    *
    * @param defaultAsNamed whether its named graphs are those that make up the default graph
    */
   RemoteOperator(Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed) {
-    this.dispatch = dispatch;
+    this(catalog, new RemoteFragment(dispatch, defaultAsNamed, null));
+  }
 
+  RemoteOperator(Catalog catalog, RemoteFragment remote) {
+    this.remote = remote;
+    dispatch = remote.dispatch;
     fragment = dispatch.fragment();
-    remote = new RemoteFragment(dispatch, defaultAsNamed);
+    probeOrder =
+        fragment.outputs().length == 0 && Long.bitCount(dispatch.stores()) > 1
+            ? new ProbeOrder()
+            : null;
     router = new Router(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
     isCoverable = Long.bitCount(dispatch.stores()) > 1 && router.bindsSubject();
   }
@@ -62,6 +74,19 @@ final class RemoteOperator implements Operator {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     return join((QueryRun) run, input, -1L, true, sink);
+  }
+
+  /** The values in each row that comes back. */
+  int width() {
+    return fragment.outputs().length;
+  }
+
+  /** Ends the run's requests, and forgets its rows. */
+  void discard(Run run) {
+    if (run.existing(this) instanceof Memory memory) {
+      memory.pending.forEach(sent -> sent.call().close());
+      forget(run, memory);
+    }
   }
 
   private boolean join(QueryRun run, Batch input, long stores, boolean covered, Sink sink) {
@@ -79,9 +104,14 @@ final class RemoteOperator implements Operator {
     for (List<Page> own : pages) {
       complete &= own.getLast().isLast();
     }
+    ProbeOrder.Probe probe = memory.probe;
     if (!complete) {
+      if (remote.mirroring != null) {
+        throw new MirrorJoin.Declined(true);
+      }
       forget(run, memory);
-      if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
+      if ((probe != null && probe.holdsBack())
+          || (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps))) {
         // Page by page, a row is left to the first store that holds it, so all must be asked.
         pending.forEach(sent -> sent.call().close());
         return join(run, input, stores, false, sink);
@@ -97,6 +127,13 @@ final class RemoteOperator implements Operator {
       return wanted;
     }
     remember(run, memory, pages);
+    if (probe != null) {
+      memory.probe = null;
+      send(run, memory, probe.remaining());
+      if (!pending.isEmpty()) {
+        return join(run, input, stores, covered, sink);
+      }
+    }
     return memory.rows.join(run, keyed, unkeyed);
   }
 
@@ -129,7 +166,7 @@ final class RemoteOperator implements Operator {
   /**
    * Sends the keys that are new, and returns each row's key number.
    *
-   * @param covered whether to leave out the stores that {@link Covers} allows
+   * @param covered whether to leave out the stores that {@link Covers} and {@link ProbeOrder} allow
    */
   private int[] ask(QueryRun run, Memory memory, Batch input, long stores, boolean covered) {
     int first = memory.keys.size();
@@ -148,15 +185,23 @@ final class RemoteOperator implements Operator {
               : Covers.Probe.NONE;
       memory.mayLackStores |= covers != Covers.Probe.NONE;
       List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset, covers);
-      boolean overlaps =
-          !fragment.distinct()
-              && targets.size() > 1
-              && targets.getFirst().shard().store() != targets.getLast().shard().store();
-      for (Router.Target target : targets) {
-        remote.send(run, memory.keys, target, overlaps, memory.pending);
+      if (probeOrder != null && covered && memory.probe == null && !run.query().baseline()) {
+        memory.probe = probeOrder.begin(targets);
+        targets = memory.probe == null ? targets : memory.probe.leading();
       }
+      send(run, memory, targets);
     }
     return numbers;
+  }
+
+  private void send(QueryRun run, Memory memory, List<Router.Target> targets) {
+    boolean overlaps =
+        !fragment.distinct()
+            && targets.size() > 1
+            && targets.getFirst().shard().store() != targets.getLast().shard().store();
+    for (Router.Target target : targets) {
+      remote.send(run, memory.keys, target, overlaps, memory.pending);
+    }
   }
 
   private void remember(QueryRun run, Memory memory, List<List<Page>> pages) {
@@ -179,9 +224,13 @@ final class RemoteOperator implements Operator {
     int at = 0;
     for (int i = 0; i < pages.size(); i++) {
       int[] keys = memory.pending.get(i).keys();
+      int from = at;
       for (Page page : pages.get(i)) {
         page.read(run, keys, keys.length, columns, at, run.footprint());
         at += page.rows();
+      }
+      if (memory.probe != null) {
+        memory.probe.matched(memory.pending.get(i).call().shard(), columns[0], from, at);
       }
       // Replicas count a key once for each shard that got it.
       run.count(dispatch.firstItem(), -keys.length, 0);
@@ -240,9 +289,7 @@ final class RemoteOperator implements Operator {
           }
           return true;
         });
-    if (run.existing(this) instanceof Memory memory) {
-      forget(run, memory);
-    }
+    discard(run);
     return held;
   }
 }

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
  * and Jena where RDF4J differs; a case in which both differ is a dispute.
  *
  * <p>{@code -Dworlds=N} sets the length of the run, and {@code -DfirstWorld=N} its first seed.
+ * Every third seed has a second world, with the negative seed, where stores mirror each other.
  */
 class DifferentialTest {
   private static final int QUERIES_PER_WORLD = 100;
@@ -63,6 +64,7 @@ class DifferentialTest {
     try (var threads = Executors.newFixedThreadPool(Integer.getInteger("threads", 2))) {
       List<Callable<Object>> tasks =
           IntStream.concat(IntStream.of(ONCE_WRONG), IntStream.range(first, first + worlds))
+              .flatMap(seed -> seed % 3 == 1 ? IntStream.of(seed, -seed) : IntStream.of(seed))
               .mapToObj(seed -> Executors.callable(() -> attempt(seed)))
               .toList();
       threads.invokeAll(tasks);
@@ -104,7 +106,10 @@ class DifferentialTest {
   private void world(int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     World world = World.draw(random, seed % 3 != 0);
-    int[] shards = random.ints(1 + random.nextInt(World.GRAPHS), 1, 4).toArray();
+    int[] shards =
+        seed < 0
+            ? new int[] {1, 1, 1}
+            : random.ints(1 + random.nextInt(World.GRAPHS), 1, 4).toArray();
     try (TestFederation federation = new TestFederation(folder.resolve("world-" + seed), shards)) {
       for (int graph = 0; graph < World.GRAPHS; graph++) {
         Term name = World.graph(graph);
@@ -112,6 +117,9 @@ class DifferentialTest {
         if (!quads.isEmpty()) {
           federation.insert(graph % shards.length, quads);
         }
+      }
+      for (int store = 0; seed < 0 && store < shards.length; store++) {
+        federation.mirror(store, (store + 1) % shards.length);
       }
       int queries = QUERIES_PER_WORLD + (world.isPlain() ? 0 : CORRELATED_PER_WORLD);
       for (int i = 0; i < queries && failures.size() < 500; i++) {

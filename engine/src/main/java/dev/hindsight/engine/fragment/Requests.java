@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
  * NEXT   cursor, rows wanted
  * CLOSE  cursor
+ * JOINT  a second shard, its last commit, and then an OPEN
  * </pre>
  */
 public final class Requests {
   enum Kind {
     OPEN,
     NEXT,
-    CLOSE
+    CLOSE,
+    JOINT
   }
 
   private Requests() {}
@@ -78,6 +80,11 @@ public final class Requests {
     for (int index : fragment.parameters()) {
       out.term(run.parameter(index));
     }
+  }
+
+  /** Writes what goes before an OPEN whose fragment also reads a second shard. */
+  public static void joint(Encoder out, int shard, long lastCommit) {
+    out.number(Kind.JOINT.ordinal()).number(shard).number(lastCommit);
   }
 
   public static byte[] next(long cursor, int pageRows) {

@@ -62,7 +62,7 @@ public final class PlanBuilder {
   private Plan block(Block block, Bound entry, Demand demand) {
     Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
-      return stages(block, parts(block, entry), demand);
+      return stages(block, jointParts(block, entry), demand);
     }
     List<Plan.Stage> stages = new ArrayList<>();
     List<Plan.Stage> merges = new ArrayList<>();
@@ -75,7 +75,7 @@ public final class PlanBuilder {
         uncounted(
             stages(
                 block,
-                parts(block, entry.without(hidden)),
+                jointParts(block, entry.without(hidden)),
                 Demand.all(demand.live().plus(hidden), demand.distinct()))));
     stages.addAll(merges);
     return new Plan.Sequence(stages);
@@ -84,6 +84,11 @@ public final class PlanBuilder {
   private List<Part> parts(Block block, Bound entry) {
     return Part.cut(
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
+  }
+
+  private List<Part> jointParts(Block block, Bound entry) {
+    List<Part> parts = parts(block, entry);
+    return mode == Mode.FRAGMENTS ? Mirroring.merge(block, parts, sources.layout()) : parts;
   }
 
   private Plan stages(Block block, List<Part> parts, Demand demand) {
@@ -99,19 +104,29 @@ public final class PlanBuilder {
               : Demand.all(live, distinct);
       Choices.Move first = part.moves().getFirst();
       Item item = block.items().get(first.position());
+      boolean beside = shipped != null && part.site() != null;
       Plan plan =
           part.site() == null
               ? item(item, first.method(), part.before(), own)
-              : remote(block, part, part.site(), own, null);
+              : beside ? beside(block, part, own) : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
               plan,
-              part.moves().size() == 1 ? item.id() : Plan.Stage.UNCOUNTED,
+              part.moves().size() == 1 && !beside ? item.id() : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
               shipped == null && mode == Mode.FRAGMENTS ? Part.anchor(block, parts, at) : at);
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
+  }
+
+  private Plan beside(Block block, Part part, Demand demand) {
+    Slots mentioned = part.mentioned(block);
+    return new Plan.Beside(
+        stages(block, part.inside(block, part.before()), demand),
+        mentioned.and(part.before().possible()).toArray(),
+        mentioned.and(demand.live()).minus(part.before().certain()).toArray(),
+        slots++);
   }
 
   private Plan remote(
@@ -126,11 +141,8 @@ public final class PlanBuilder {
     Slots keys = Planner.keys(item, first.method(), part.before().possible());
     Slots settled = keys.and(part.before().certain());
     Slots bindable = Slots.NONE;
-    List<Part> inner = new ArrayList<>();
-    Bound bound = new Bound(settled, keys, keys.isEmpty());
+    List<Part> inner = part.inside(block, new Bound(settled, keys, keys.isEmpty()));
     for (Choices.Move move : part.moves()) {
-      inner.add(new Part(List.of(move), null, bound));
-      bound = bound.after(block.items().get(move.position()));
       bindable = bindable.plus(block.items().get(move.position()).variables().possible());
     }
     // A triple held by two stores counts once, which can only be seen from all of its terms.
@@ -165,18 +177,30 @@ public final class PlanBuilder {
             distinct);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
+    Leaves.Dispatch dispatch =
+        new Leaves.Dispatch(
+            fragment,
+            site.stores(),
+            route,
+            keySlot,
+            inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
+            demand.rows(),
+            demand.forgets());
     Plan sent =
         new Plan.External(
-            leaves.remote(
-                new Leaves.Dispatch(
-                    fragment,
-                    site.stores(),
-                    route,
-                    keySlot,
-                    inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
-                    demand.rows(),
-                    demand.forgets())));
+            part.apart().isEmpty()
+                ? leaves.remote(dispatch)
+                : leaves.joint(dispatch, joint(block, part, demand)));
     return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
+  }
+
+  private Leaves.Joint joint(Block block, Part part, Demand demand) {
+    Part second = part.apart().get(1);
+    return new Leaves.Joint(
+        requireNonNull(Mirroring.of(sources.layout(), part.stores() | second.stores())),
+        stages(block, part.apart(), demand),
+        block.items().get(second.moves().getFirst().position()).id(),
+        block.items().get(part.moves().getLast().position()).id());
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, Demand demand) {

@@ -31,6 +31,17 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
 
   /** This site with one more item, or null if the item must run elsewhere. */
   @Nullable Site extend(Item item, Slots certain, Slots possible, Sources sources) {
+
+    boolean local =
+        item.isEager()
+            || (Long.bitCount(stores) == 1
+                && (sources.of(item.id()) & ~stores) == 0
+                && (isOneShard(stores, sources) || sharesSubject(item)));
+    return local ? joinedBy(item, certain, possible) : null;
+  }
+
+  /** The same for an item whose data is known to be at hand. */
+  @Nullable Site joinedBy(Item item, Slots certain, Slots possible) {
     Slots mentioned = item.variables().mentioned();
     if (!variables.containsAll(mentioned.and(possible))
         || !variables.meets(mentioned)
@@ -39,12 +50,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
         || item.operation() instanceof Operation.Subquery) {
       return null;
     }
-    boolean local =
-        item.isEager()
-            || (Long.bitCount(stores) == 1
-                && (sources.of(item.id()) & ~stores) == 0
-                && (isOneShard(stores, sources) || sharesSubject(item)));
-    return local ? new Site(stores, subject, variables.plus(item.variables().possible())) : null;
+    return new Site(stores, subject, variables.plus(item.variables().possible()));
   }
 
   private boolean sharesSubject(Item item) {
