@@ -188,8 +188,7 @@ public final class Lane {
     ticket.promised =
         ageNanos > MOST_WAIT_NANOS ? waiting < size.room() : canPromise(patienceNanos);
     if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
-      sheddingUntilNanos = now + STANDING_NANOS;
-      throw refusal;
+      throw shed(now);
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
     waiting++;
@@ -199,6 +198,25 @@ public final class Lane {
       expireSoon();
     }
     return ticket;
+  }
+
+  /**
+   * Refuses a request that could not {@link #enter} whatever its deadline, so that it need not be
+   * read.
+   */
+  public synchronized void screen(Object client) {
+    if (waiting > 0 && !canPromise(Double.POSITIVE_INFINITY)) {
+      long now = clock.nanos();
+      if (!hasRoom(client, now)) {
+        demand.countOne(now);
+        throw shed(now);
+      }
+    }
+  }
+
+  private HindsightException shed(long now) {
+    sheddingUntilNanos = now + STANDING_NANOS;
+    return refusal;
   }
 
   public synchronized int waiting() {

@@ -169,15 +169,32 @@ public final class Call implements AutoCloseable {
       return lane.enter(
           client, ageNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - ageNanos());
     } catch (HindsightException refusal) {
-      long sinceNanos = exchange.nanosSinceRefusal();
-      if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-        long holdNanos = Math.max(BETWEEN_REFUSALS_NANOS - sinceNanos, lane.spaceRefusal());
-        if (holdNanos > 0) {
-          Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
-        }
-      }
-      throw refusal;
+      throw heldBack(refusal, lane);
     }
+  }
+
+  /**
+   * Refuses a query now if it is sure to be refused, which spares a surge's requests from being
+   * decoded.
+   */
+  public void screen() {
+    Lane lane = lane(Admission.Kind.LIGHT);
+    try {
+      lane.screen(client);
+    } catch (HindsightException refusal) {
+      throw heldBack(refusal, lane);
+    }
+  }
+
+  private HindsightException heldBack(HindsightException refusal, Lane lane) {
+    long sinceNanos = exchange.nanosSinceRefusal();
+    if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+      long holdNanos = Math.max(BETWEEN_REFUSALS_NANOS - sinceNanos, lane.spaceRefusal());
+      if (holdNanos > 0) {
+        Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
+      }
+    }
+    return refusal;
   }
 
   private long ageNanos() {

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,9 +17,28 @@ final class Problem {
       Pattern.compile("(?i)line (\\d{1,18})(?:, column (\\d{1,9}))?");
   private static final int MAX_DETAIL_CHARACTERS = 4000;
 
+  private record Written(HindsightException failure, byte[] body) {}
+
+  /** A lane refuses with one exception over and over, so a surge's bodies are written once. */
+  private static final FastThreadLocal<Written> LAST_REFUSAL = new FastThreadLocal<>();
+
   private Problem() {}
 
+  /** The caller must not change the bytes. */
+  @SuppressWarnings("ReferenceEquality")
   static byte[] of(HindsightException failure, @Nullable ErrorCode outcome) {
+    if (failure.code() != ErrorCode.OVERLOADED || outcome != null) {
+      return write(failure, outcome);
+    }
+    Written last = LAST_REFUSAL.getIfExists();
+    if (last == null || last.failure() != failure) {
+      last = new Written(failure, write(failure, null));
+      LAST_REFUSAL.set(last);
+    }
+    return last.body();
+  }
+
+  private static byte[] write(HindsightException failure, @Nullable ErrorCode outcome) {
     int status = failure.code().httpStatus();
     String detail = failure.getMessage();
     Map<String, Object> problem =

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,6 +18,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import io.netty.util.AsciiString;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
 record SparqlRoutes(Learner learner) {
   private static final String QUERY_TYPE = "application/sparql-query";
   private static final String UPDATE_TYPE = "application/sparql-update";
+  private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
   private static final AsciiString SHAPE = AsciiString.cached("Hindsight-Shape");
   private static final Logger SLOW_LOG = LoggerFactory.getLogger("slow-queries");
   private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -52,6 +56,9 @@ record SparqlRoutes(Learner learner) {
     }
     byte[] body = exchange.bytes();
     if (type.equals(Exchange.FORM)) {
+      if (Arrays.mismatch(body, QUERY_FIELD) == QUERY_FIELD.length) {
+        call.screen();
+      }
       exchange.addForm(body);
     }
     String query = text(exchange, "query", type.equals(QUERY_TYPE) ? body : null);

@@ -286,6 +286,16 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void screeningRefusesOnlyAClientThatHasNoRoom() {
+    IntStream.range(0, 95).forEach(_ -> arrive("a"));
+    lane.screen("a");
+    arrive("a");
+
+    assertThrows(HindsightException.class, () -> lane.screen("a"));
+    lane.screen("b");
+  }
+
+  @Test
   void aBurstOutOfSilenceIsServed() {
     offer("a", 0.2, 0, 2);
     after(4 * SECOND, () -> IntStream.range(0, 1000).forEach(_ -> arrive("a")));

@@ -1,0 +1,171 @@
+package dev.hindsight.gateway.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.commit.Writer;
+import dev.hindsight.gateway.TestServer;
+import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.outbound.AllowedAddresses;
+import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultCache;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A call's way through the lanes. Each test's steps run in the fiber of one real request. */
+class CallTest {
+  private static final ParsedQuery ASK = Queries.parse("ASK { ?s ?p ?o }", null);
+  private static final long PATIENT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private final LocalNetworks networks = new LocalNetworks();
+  private final TestServer server = new TestServer(this::handle);
+  private final Admission admission = new Admission(server.loops());
+  private final Backend backend;
+  private volatile Function<Call, Object> steps = _ -> "";
+  private volatile long version = 1;
+  private volatile double predictedMicros;
+
+  CallTest(@TempDir Path scratch) {
+    LedgerClient ledger =
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (_, method, _) ->
+                    method.getName().equals("snapshot")
+                        ? CompletableFuture.completedFuture(
+                            Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()))
+                        : null);
+    QueryRunner runner =
+        (_, _) -> {
+          throw new AssertionError("no query is run");
+        };
+    backend =
+        new Backend(
+            ledger,
+            UnaryOperator.identity(),
+            runner,
+            new HeadStart(new ResultCache(runner), false),
+            _ -> predictedMicros,
+            new Writer(networks.start("gateway"), ledger, scratch),
+            new Tokens(ledger, null),
+            admission,
+            new RunningCalls(),
+            new Fetcher(new AllowedAddresses(List.of())),
+            Runnable::run,
+            Runnable::run);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+    backend.writer().close();
+    networks.close();
+  }
+
+  private void handle(Exchange exchange) {
+    try (Call call = new Call(backend, exchange)) {
+      call.enter(Admission.Kind.LIGHT, "", Call.USUAL_TIMEOUT_MILLIS);
+      exchange.response().send(200, "text/plain", steps.apply(call).toString().getBytes(UTF_8));
+    }
+  }
+
+  private String ask(Function<Call, Object> next) throws Exception {
+    steps = next;
+    return new String(server.send(server.request("/")).body(), UTF_8);
+  }
+
+  private Lane lane(Admission.Kind kind) {
+    return admission.lane(kind, server.loops().next());
+  }
+
+  private static Query admit(Call call) {
+    return call.admit(ASK, ASK.dataset());
+  }
+
+  @Test
+  void aHeavyQueryThatHadToWaitReadsTheSnapshotOfWhenItStarts() throws Exception {
+    predictedMicros = 2 * Admission.HEAVY_MICROS;
+    Lane heavy = lane(Admission.Kind.HEAVY);
+    List<Lane.Ticket> ahead =
+        Stream.generate(() -> heavy.enter("other", 0, PATIENT_NANOS)).limit(2).toList();
+    Fiber.start(
+        server.loops().next(),
+        () -> {
+          while (heavy.waiting() == 0) {
+            Fiber.sleepNanos(1_000_000);
+          }
+          version = 2;
+          ahead.forEach(Lane.Ticket::leave);
+          return ahead;
+        });
+
+    assertEquals("2", ask(call -> admit(call).catalog().version()));
+  }
+
+  @Test
+  void aYoungQueryIsRefusedForACongestedStore() throws Exception {
+    congest("drugs");
+
+    String answer = ask(call -> admit(call).congestion().awaitTurn("drugs"));
+
+    assertTrue(answer.contains("too many queries for store drugs"), answer);
+  }
+
+  @Test
+  void anOldQueryGoesOnToACongestedStoreWithoutWaiting() throws Exception {
+    congest("drugs");
+
+    assertEquals(
+        "false",
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              return admit(call).congestion().awaitTurn("drugs");
+            }));
+  }
+
+  @Test
+  void onlyARequestTooOldToRefuseKeepsItsLastPlace() throws Exception {
+    assertEquals("0", ask(call -> placesKeptAfter(0, call)));
+    assertEquals("1", ask(call -> placesKeptAfter(Lane.MOST_WAIT_NANOS, call)));
+    assertEquals("1", ask(_ -> lane(Admission.Kind.LIGHT).running()));
+  }
+
+  private int placesKeptAfter(long nanos, Call call) {
+    Fiber.sleepNanos(nanos);
+    call.moveTo(admission.contended(0));
+    return lane(Admission.Kind.LIGHT).running();
+  }
+
+  /** Fills a store's lane with requests that are too old to expire. */
+  private void congest(String store) {
+    Lane lane = admission.congested(store, server.loops().next());
+    for (int client = 0; client < 500; client++) {
+      lane.enter(client, 2 * Lane.MOST_WAIT_NANOS, PATIENT_NANOS);
+    }
+  }
+}
