@@ -10,6 +10,10 @@ public record View(Shape shape, long key) {
     PARTS,
     /** The number of entries that cite a source. */
     COUNT,
+    /** The same with EXISTS. */
+    COUNT_EXISTS,
+    /** The pairs of a set, each of which has one half in each of the first two stores. */
+    PAIRS,
     /** Every triple of one entry. */
     ENTRY,
     /** Every note: megabytes, streamed. */

@@ -49,7 +49,8 @@ public enum Fault {
   ROLLING_RESTART,
   DECAY,
   MID_ANSWER,
-  HANG_UP;
+  HANG_UP,
+  MIRRORED_JOIN;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -151,6 +151,7 @@ final class Injection {
       case REBALANCE -> nodes().rebalance();
       case DECAY -> files().decay();
       case MID_ANSWER -> files().loseCopyAmidAnswers();
+      case MIRRORED_JOIN -> new MirroredJoin(operator(), workload, status, random).run();
       case HANG_UP -> {
         log.accept(fault.label());
         workload.transfers().abandonLoads(random);

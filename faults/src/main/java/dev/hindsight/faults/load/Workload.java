@@ -53,6 +53,7 @@ public final class Workload implements AutoCloseable {
   private final Requests requests;
   private final Recorder recorder;
   private final Transfers transfers;
+  private final Pairs pairs;
   private final RunClock clock;
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -73,6 +74,7 @@ public final class Workload implements AutoCloseable {
     requests = new Requests("http://faults.example/" + run + "/", stores);
     recorder = new Recorder(gateways, requests);
     transfers = new Transfers(gateways, recorder, this::fresh);
+    pairs = new Pairs(gateways, recorder);
     seeds = new SplittableRandom(seed);
   }
 
@@ -185,6 +187,10 @@ public final class Workload implements AutoCloseable {
 
   public Transfers transfers() {
     return transfers;
+  }
+
+  public Pairs pairs() {
+    return pairs;
   }
 
   public Requests requests() {

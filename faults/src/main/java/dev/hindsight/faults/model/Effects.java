@@ -52,6 +52,8 @@ public final class Effects {
           effects.credit(to, amount);
         }
       }
+      case Change.Pair(int set, long number) ->
+          effects.row(new View(Shape.PAIRS, set), "pair/" + number + "," + number, 1);
       case Change.Increment(int counter) -> effects.credit(counter, 1);
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));
       case Change.Audit _ -> {}
@@ -70,6 +72,7 @@ public final class Effects {
           Change.LoadFixtures _,
           Change.LoadRoll _,
           Change.Retag _,
+          Change.Pair _,
           Change.Swap _,
           Change.Load _,
           Change.Unload _ ->
@@ -80,8 +83,8 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL -> Digest.ofRow(row);
-      case COUNT, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
+      case JOIN, PARTS, ENTRY, SCAN, ROLL, PAIRS -> Digest.ofRow(row);
+      case COUNT, COUNT_EXISTS, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
       case BALANCES -> {
         int comma = row.indexOf(',');
         long value = Long.parseLong(row.substring(comma + 1));
@@ -110,6 +113,7 @@ public final class Effects {
       row(new View(Shape.PARTS, topic), name + ",source/" + source + "," + note.length(), sign);
       row(View.SCAN, name + "," + note, sign);
       add(new View(Shape.COUNT, source), Digest.ofNumber(sign));
+      add(new View(Shape.COUNT_EXISTS, source), Digest.ofNumber(sign));
       if (entry == range.first()) {
         View lookup = new View(Shape.ENTRY, entry);
         row(lookup, "about,topic/" + topic, sign);

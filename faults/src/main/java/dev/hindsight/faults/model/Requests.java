@@ -55,6 +55,11 @@ public final class Requests {
                   .formatted(key));
       case COUNT ->
           expand("SELECT (COUNT(*) AS ?n) {?e <~cites> <~source/%d>; <~about> ?t}".formatted(key));
+      case COUNT_EXISTS ->
+          expand(
+              "SELECT (COUNT(*) AS ?n) {?e <~cites> <~source/%d> FILTER EXISTS {?e <~about> ?t}}"
+                  .formatted(key));
+      case PAIRS -> expand("SELECT ?pair ?n {?pair <~in> <~set/%d>; <~number> ?n}".formatted(key));
       case ENTRY -> expand("SELECT ?p ?o {<~entry/%d> ?p ?o}".formatted(key));
       case SCAN -> expand("SELECT ?e ?note {?e <~note> ?note}");
       case BALANCES -> expand("SELECT ?cell ?value {?cell <~value> ?value}");
@@ -89,6 +94,13 @@ public final class Requests {
                   .formatted(
                       block(List.of(quad(0, Tags.repeated(losing)))),
                       block(List.of(quad(1, Tags.tag(gaining, "<~write/" + id + ">")), receipt)));
+          case Change.Pair(int set, long number) ->
+              "INSERT DATA "
+                  + block(
+                      List.of(
+                          quad(0, "<~pair/%d> <~in> <~set/%d>".formatted(number, set)),
+                          quad(1, "<~pair/%d> <~number> %d".formatted(number, number)),
+                          receipt));
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
           case Change.Transfer(int from, int to, int amount) ->
