@@ -217,11 +217,6 @@ public final class Learner implements QueryRunner, AutoCloseable {
         ask(() -> new Regret(laboratory, selector, shapes.asMap().values(), seconds).start()));
   }
 
-  /** Compares the plans that two models of the same history pick. It changes no plan. */
-  public Map<String, Object> compareModels() {
-    return ask(() -> new ModelComparison(shapes.asMap().values())).run(laboratory);
-  }
-
   /** Values by Prometheus name, a moment old. Names that end in {@code _total} are counters. */
   public Map<String, Number> metrics() {
     return metrics;

@@ -23,7 +23,7 @@ record AdminRoutes(Learner learner) {
     Exchange exchange = call.exchange();
     call.rights().requireAdmin();
     List<String> path = Route.segments(exchange, 2);
-    if (path.size() == 2 || path.equals(List.of("regret")) || path.equals(List.of("models"))) {
+    if (path.size() == 2 || path.equals(List.of("regret"))) {
       exchange.allow("POST");
     } else {
       exchange.allow("GET", "HEAD");
@@ -31,8 +31,6 @@ record AdminRoutes(Learner learner) {
     Object answer;
     if (path.isEmpty()) {
       answer = learner.shapes();
-    } else if (path.equals(List.of("models"))) {
-      answer = learner.compareModels();
     } else if (path.equals(List.of("regret"))) {
       long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
       answer = learner.regret((int) Math.ceilDiv(millis, 1000));
