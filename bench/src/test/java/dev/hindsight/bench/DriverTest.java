@@ -70,6 +70,14 @@ class DriverTest {
   }
 
   @Test
+  void writesCanOutnumberQueries() throws IOException {
+    Report report = run(Fault.NONE, new Load(2, 0, 0, 1, 50, 0, true, Map.of()), false);
+
+    assertTrue(report.correct());
+    assertTrue(report.totals.get(Tallies.WRITES).answered() > 3 * report.queries().requests() + 10);
+  }
+
+  @Test
   void aClosedLoopWorksOverGet() throws IOException {
     Report report = run(Fault.NONE, new Load(0, 3, 0, 1, 0, 0, true, Map.of()), true);
 

@@ -251,13 +251,7 @@ public final class BulkLoad {
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
     List<SegmentFile> files = new ArrayList<>();
-    try {
-      for (Path path : built.files()) {
-        files.add(uploads.send(lane.shard, path));
-      }
-    } catch (IOException cause) {
-      throw new UncheckedIOException(cause);
-    }
+    built.files().forEach(path -> files.add(uploads.send(lane.shard, path)));
     synchronized (lane) {
       lane.files.addAll(files);
       lane.statistics = lane.statistics.plus(built.statistics());

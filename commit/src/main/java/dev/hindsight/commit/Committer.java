@@ -1,5 +1,7 @@
 package dev.hindsight.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
@@ -11,6 +13,7 @@ import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Network;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -102,10 +105,14 @@ public final class Committer {
   /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
   static HindsightException notApplied(Throwable failure) {
     HindsightException cause = HindsightException.of(failure);
+    Throwable told =
+        cause.getCause() instanceof UncheckedIOException disk
+            ? requireNonNull(disk.getCause())
+            : cause;
     return cause.code().httpStatus() < 500 || cause.code() == ErrorCode.WRITE_NOT_APPLIED
         ? cause
         : new HindsightException(
-            ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + cause.getMessage(), cause);
+            ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
   }
 
   /** One write. Its steps follow one another, so it needs no lock. */

@@ -1,6 +1,7 @@
 package dev.hindsight.commit;
 
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.UsualTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,12 +9,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Remembers when each voter last failed to stage a write in time. For any thread. */
+/**
+ * Remembers how long staging usually takes, and when each voter last failed to be in time. For any
+ * thread.
+ */
 final class Laggards {
+  private static final long LEAST_PATIENCE_MILLIS = 4;
+  private static final long MOST_PATIENCE_MILLIS = 50;
+
+  private final UsualTime stagingTime = new UsualTime(TimeUnit.MILLISECONDS.toNanos(4));
   private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();
   private final AtomicLong lapses = new AtomicLong();
+
+  void staged(long millis) {
+    stagingTime.add(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  /** How long the first voters get before the others are asked too. */
+  long patienceMillis() {
+    return Math.min(
+        MOST_PATIENCE_MILLIS,
+        LEAST_PATIENCE_MILLIS + TimeUnit.NANOSECONDS.toMillis(3 * stagingTime.nanos()));
+  }
 
   void note(String node) {
     lastLapse.put(node, lapses.incrementAndGet());

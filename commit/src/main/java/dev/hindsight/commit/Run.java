@@ -1,5 +1,6 @@
 package dev.hindsight.commit;
 
+import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -12,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * About one segment's worth of a shard's quads, waiting in a scratch file. Spilling them keeps the
@@ -87,9 +87,13 @@ final class Run {
 
       output.write(block.bytes.array(), 0, block.size());
     }
-    blocks.add(new Written(block.size(), checksum(block.bytes.array(), block.size())));
+    blocks.add(new Written(block.size(), Checksums.of(block.bytes.array(), block.size())));
     quads += block.quads;
     block.clear();
+  }
+
+  static IOException damaged(Path scratch) {
+    return new IOException("the gateway's scratch file " + scratch.getFileName() + " was damaged");
   }
 
   /** Passes every quad on, and deletes the file. */
@@ -101,9 +105,8 @@ final class Run {
       for (Written written : blocks) {
         int length = written.length();
         if (input.readNBytes(buffer.reserve(length), 0, length) < length
-            || checksum(buffer.array(), length) != written.checksum()) {
-          throw new IOException(
-              "the gateway's scratch file " + file.getFileName() + " was damaged");
+            || Checksums.of(buffer.array(), length) != written.checksum()) {
+          throw damaged(file);
         }
         for (Decoder block = new Decoder(buffer.array(), 0, length); block.hasMore(); ) {
           for (Slice term : terms) {
@@ -116,11 +119,5 @@ final class Run {
       }
     }
     Files.delete(file);
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

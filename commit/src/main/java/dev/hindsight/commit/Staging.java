@@ -30,8 +30,6 @@ final class Staging {
 
   private static final long ASK_AGAIN_MILLIS = 100;
 
-  private static final long ASK_SPARES_MILLIS = 15;
-
   private enum Answer {
     SPARE,
     AWAITED,
@@ -72,6 +70,7 @@ final class Staging {
   private final WriteId id;
   private final long deadlineMillis;
   private final long answerMillis;
+  private final long beganMillis;
   private final List<Vote> votes = new ArrayList<>();
   private final List<Holder> holders = new ArrayList<>();
   private final CompletableFuture<List<Holder>> staged = new CompletableFuture<>();
@@ -92,6 +91,7 @@ final class Staging {
     this.layout = write.layout();
     this.id = id;
     this.deadlineMillis = deadlineMillis;
+    beganMillis = timers.nowMillis();
     write.parts().forEach(part -> votes.add(new Vote(part, id, laggards.order(part.shard()))));
     shardsShort = votes.size();
   }
@@ -113,7 +113,7 @@ final class Staging {
     for (Vote vote : votes) {
       voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
     }
-    timers.after(ASK_SPARES_MILLIS, () -> votes.forEach(this::askSpares));
+    timers.after(laggards.patienceMillis(), () -> votes.forEach(this::askSpares));
     return staged;
   }
 
@@ -161,6 +161,7 @@ final class Staging {
       }
       all = List.copyOf(holders);
     }
+    laggards.staged(timers.nowMillis() - beganMillis);
     votes.forEach(this::noteLaggards);
     staged.complete(all);
   }

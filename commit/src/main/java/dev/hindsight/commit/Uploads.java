@@ -62,8 +62,8 @@ final class Uploads {
   }
 
   /** Blocks until a majority holds the file, which is deleted once all have been served. */
-  SegmentFile send(Shard shard, Path path) throws IOException {
-    SegmentFile file = SegmentFile.of(load, files.getAndIncrement(), path);
+  SegmentFile send(Shard shard, Path path) {
+    SegmentFile file = describe(files.getAndIncrement(), path);
     shards.add(shard);
     CompletableFuture<Void> majority = new CompletableFuture<>();
     AtomicInteger holding = new AtomicInteger();
@@ -80,7 +80,9 @@ final class Uploads {
                 majority.complete(null);
               } else if (failure != null && hopeful.decrementAndGet() < shard.majority()) {
                 majority.completeExceptionally(
-                    Staging.noMajority(layout, shard, HindsightException.of(failure)));
+                    failure.getCause() instanceof UncheckedIOException own
+                        ? own
+                        : Staging.noMajority(layout, shard, HindsightException.of(failure)));
               }
             });
       }
@@ -93,6 +95,18 @@ final class Uploads {
     return file;
   }
 
+  private SegmentFile describe(int number, Path path) {
+    try {
+      SegmentFile file = SegmentFile.of(load, number, path);
+      if (!file.isSound()) {
+        throw Run.damaged(path);
+      }
+      return file;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   private void insist(
       String node, Shard shard, SegmentFile file, Path path, CompletableFuture<Void> majority) {
     long deadlineMillis = Timers.SYSTEM.nowMillis() + PATIENCE_MILLIS;
@@ -101,6 +115,10 @@ final class Uploads {
         transfer(node, shard, file, path);
         return;
       } catch (HindsightException failure) {
+        if (failure.code() == ErrorCode.NOT_READY) {
+          // It may have been damaged here, since it was first read.
+          describe(file.number(), path);
+        }
         if (stopped
             || majority.isDone()
             || Timers.SYSTEM.nowMillis() > Math.min(deadlineMillis, endMillis)) {

@@ -31,12 +31,6 @@ class StagingTest {
       timeoutsMillis.add(timeoutMillis);
       return new CompletableFuture<>();
     }
-
-    @Override
-    public void tell(String node, Service service, byte[] request) {}
-
-    @Override
-    public void serve(Service service, Handler handler) {}
   }
 
   @Test

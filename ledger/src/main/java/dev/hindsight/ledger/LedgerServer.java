@@ -56,7 +56,13 @@ public final class LedgerServer implements AutoCloseable {
    */
   public static LedgerServer start(
       Path folder, List<String> members, Network network, Layout firstLayout) {
-    return start(folder, members, network, firstLayout, RaftSettings.ENTRIES_PER_SNAPSHOT);
+    return start(
+        folder,
+        members,
+        network,
+        firstLayout,
+        RaftSettings.ENTRIES_PER_SNAPSHOT,
+        MemberFolder.Room.OF_DISK);
   }
 
   static LedgerServer start(
@@ -64,7 +70,8 @@ public final class LedgerServer implements AutoCloseable {
       List<String> members,
       Network network,
       Layout firstLayout,
-      long entriesPerSnapshot) {
+      long entriesPerSnapshot,
+      MemberFolder.Room room) {
     if (!members.contains(network.self())) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, network.self() + " is not one of the ledger's members " + members);
@@ -73,7 +80,7 @@ public final class LedgerServer implements AutoCloseable {
       LedgerServer server =
           new LedgerServer(
               new Members(network, members),
-              new MemberFolder(folder),
+              new MemberFolder(folder, room),
               firstLayout,
               entriesPerSnapshot);
       network.serve(Service.LEDGER, server::handle);

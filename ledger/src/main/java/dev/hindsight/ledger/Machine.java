@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
  */
 final class Machine extends BaseStateMachine {
+  /** After a failed snapshot Ratis asks again with every entry, and each try holds up writes. */
+  private static final long SNAPSHOT_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Feed feed = new Feed();
   private final Object lock = new Object();
@@ -43,6 +48,7 @@ final class Machine extends BaseStateMachine {
   private volatile Runnable onAdvance = () -> {};
 
   private final Runnable onLogFailure;
+  private long restUntilNanos = System.nanoTime();
 
   Machine(Runnable onLogFailure) {
     this.onLogFailure = onLogFailure;
@@ -148,6 +154,18 @@ final class Machine extends BaseStateMachine {
   /** On the applying thread, so it takes no lock and holds up no reader. */
   @Override
   public long takeSnapshot() throws IOException {
+    if (System.nanoTime() - restUntilNanos < 0) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    try {
+      return writeSnapshot();
+    } catch (IOException failure) {
+      restUntilNanos = System.nanoTime() + SNAPSHOT_REST_NANOS;
+      throw failure;
+    }
+  }
+
+  private long writeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     MemberFolder.writeSnapshot(file.toPath(), state);

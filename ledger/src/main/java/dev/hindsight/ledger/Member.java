@@ -108,7 +108,7 @@ final class Member implements AutoCloseable {
       server.close();
       throw failure;
     }
-    receiver = new RaftReceiver(server, gate, this::status);
+    receiver = new RaftReceiver(server, folder, gate, this::status);
     proposer = new Proposer(raft, members, machine.feed());
   }
 

@@ -2,21 +2,24 @@ package dev.hindsight.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -38,11 +41,20 @@ final class MemberFolder implements AutoCloseable {
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
   private static final long LEAST_ROOM_BYTES = 2 << 20;
 
+  /** How many more bytes a folder can take. */
+  interface Room {
+    Room OF_DISK = folder -> Files.getFileStore(folder).getUsableSpace();
+
+    long bytes(Path folder) throws IOException;
+  }
+
   private final Path raft;
   private final Path damaged;
   private final FileChannel lock;
+  private final Room room;
 
-  MemberFolder(Path folder) throws IOException {
+  MemberFolder(Path folder, Room room) throws IOException {
+    this.room = room;
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
     Files.createDirectories(folder);
@@ -73,23 +85,39 @@ final class MemberFolder implements AutoCloseable {
 
   /**
    * The folder for Ratis, without the files that it can do without but trusts blindly: its list of
-   * members, and its digests of snapshots, which have checksums of their own.
+   * members, and its digests of snapshots, which have checksums of their own. Ratis does not delete
+   * a snapshot that lacks a digest, nor one that was half written, so that is done here.
    */
   Path raft() throws IOException {
-    try (Stream<Path> files = Files.walk(Files.createDirectories(raft))) {
-      for (Path file :
-          files
-              .filter(path -> path.endsWith("raft-meta.conf") || path.toString().endsWith(".md5"))
-              .toList()) {
-        Files.delete(file);
-      }
+    for (Path file : find("raft-meta\\.conf|.*\\.md5|snapshot\\..*\\.tmp")) {
+      Files.delete(file);
+    }
+    dropTransfers();
+    List<Path> snapshots = new ArrayList<>(find("snapshot\\.\\d+_\\d+"));
+    snapshots.sort(
+        Comparator.comparing(
+            file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())));
+    while (snapshots.size() > RaftSettings.KEPT_SNAPSHOTS) {
+      Files.delete(snapshots.removeFirst());
     }
     return raft;
   }
 
+  /** Ratis gives each transfer of a snapshot a new folder, and leaves it if the transfer fails. */
+  void dropTransfers() throws IOException {
+    for (Path group : Folders.list(raft)) {
+      FileUtils.deleteFully(group.resolve("tmp"));
+    }
+  }
+
+  private List<Path> find(String namePattern) throws IOException {
+    try (Stream<Path> files = Files.walk(Files.createDirectories(raft))) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+
   boolean hasRoom() throws IOException {
-    return Files.getFileStore(requireNonNull(raft.getParent())).getUsableSpace()
-        >= LEAST_ROOM_BYTES;
+    return room.bytes(requireNonNull(raft.getParent())) >= LEAST_ROOM_BYTES;
   }
 
   boolean isDamaged() {
@@ -115,8 +143,14 @@ final class MemberFolder implements AutoCloseable {
     Encoder out = new Encoder(1 << 20).string(SNAPSHOT_MARKER).number(FORMAT);
     state.encode(out);
     out.fixed(checksum(out.array(), out.size()));
-    try (OutputStream stream = new AtomicFileOutputStream(file.toFile())) {
-      stream.write(out.array(), 0, out.size());
+    // Ratis' own atomic stream would put the file in place even after a failed write.
+    Path part = file.resolveSibling(file.getFileName() + ".tmp");
+    try {
+      Files.write(part, out.toBytes());
+      Folders.sync(part);
+      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(part);
     }
     Folders.sync(requireNonNull(file.getParent()));
   }
@@ -135,9 +169,7 @@ final class MemberFolder implements AutoCloseable {
   }
 
   private static long checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return crc.getValue();
+    return Integer.toUnsignedLong(Checksums.of(bytes, length));
   }
 
   @Override

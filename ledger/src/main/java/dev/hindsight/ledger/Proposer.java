@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.UsualTime;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ final class Proposer implements AutoCloseable {
   private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BUNCHES);
   private final AtomicLong queuedBytes = new AtomicLong();
   private final ClientId clientId = ClientId.randomId();
-  private final UsualTime roundTrip = new UsualTime();
+  private final UsualTime roundTrip = new UsualTime(0);
   private final RaftServer.Division raft;
   private final Members members;
   private final Feed feed;

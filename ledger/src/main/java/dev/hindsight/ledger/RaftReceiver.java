@@ -28,11 +28,14 @@ final class RaftReceiver implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-raft").daemon().factory());
   private final RaftServer raft;
+  private final MemberFolder folder;
   private final StartGate gate;
   private final Supplier<MemberStatus> status;
 
-  RaftReceiver(RaftServer raft, StartGate gate, Supplier<MemberStatus> status) {
+  RaftReceiver(
+      RaftServer raft, MemberFolder folder, StartGate gate, Supplier<MemberStatus> status) {
     this.raft = raft;
+    this.folder = folder;
     this.gate = gate;
     this.status = status;
   }
@@ -100,6 +103,9 @@ final class RaftReceiver implements AutoCloseable {
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     long lowest = lowestLeaderTerm();
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      folder.dropTransfers();
+    }
     return request.getLeaderTerm() >= lowest
         ? raft.installSnapshot(request)
         : InstallSnapshotReplyProto.newBuilder()

@@ -42,7 +42,7 @@ final class RaftSender implements RaftServerRpc {
   private static final long APPEND_TIMEOUT_MILLIS = 10_000;
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
-  private static final long SNAPSHOT_RETRY_MILLIS = 250;
+  static final long SNAPSHOT_RETRY_MILLIS = 250;
 
   private final Members members;
   private final StartGate gate;

@@ -14,6 +14,8 @@ final class RaftSettings {
   /** About two minutes of steady writing. */
   static final long ENTRIES_PER_SNAPSHOT = 15_000;
 
+  static final int KEPT_SNAPSHOTS = 2;
+
   private static final int MAX_ENTRY_BYTES =
       RemoteLedger.MAX_COMMAND_BYTES + Proposer.BATCH_BYTES + (64 << 10);
 
@@ -54,7 +56,7 @@ final class RaftSettings {
 
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(settings, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(settings, entriesPerSnapshot);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(settings, 2);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(settings, KEPT_SNAPSHOTS);
     // A member that is down must not keep the log from being purged.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(settings, true);
     RaftServerConfigKeys.Log.setPurgePreservationLogNum(settings, entriesPerSnapshot / 4);

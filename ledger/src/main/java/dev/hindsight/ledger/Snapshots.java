@@ -3,6 +3,7 @@ package dev.hindsight.ledger;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.UsualTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,7 @@ final class Snapshots {
   private final CatalogCopy copy;
   private final Relays relays;
   private final long readerId;
-  private final UsualTime roundTime = new UsualTime();
+  private final UsualTime roundTime = new UsualTime(0);
 
   /** Callers that no round has been begun for yet, by their loop. */
   private Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> waiting = new HashMap<>();

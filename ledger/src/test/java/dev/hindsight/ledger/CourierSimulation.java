@@ -189,16 +189,6 @@ final class CourierSimulation {
     }
 
     @Override
-    public void tell(String node, Service service, byte[] request) {
-      throw new AssertionError();
-    }
-
-    @Override
-    public void serve(Service service, Handler handler) {
-      throw new AssertionError();
-    }
-
-    @Override
     public void execute(Runnable task) {
       task.run();
     }

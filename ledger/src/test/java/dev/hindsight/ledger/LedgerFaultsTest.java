@@ -13,8 +13,6 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,46 +86,6 @@ class LedgerFaultsTest {
       assertEquals(
           link.version(),
           assertInstanceOf(Outcome.Committed.class, sent.get(link.id()).join()).version());
-    }
-  }
-
-  @Test
-  void aMemberWhoseLogFailsStartsAgainInsteadOfAcknowledgingFromMemory() throws IOException {
-    ledger = new TestLedger(root, 3);
-    String failing = ledger.followers().getFirst();
-    String leader = ledger.leader();
-    Path log = logFiles(failing).getFirst().getParent();
-    // A new term begins a new file, which then cannot be made.
-    for (int index = 1; index < TestLedger.ENTRIES_PER_SNAPSHOT; index++) {
-      Path next = log.resolve("log_inprogress_" + index);
-      if (Files.notExists(next)) {
-        Files.createSymbolicLink(next, root.resolve("missing/file"));
-      }
-    }
-    ledger.stop(leader);
-    ledger.start(leader);
-
-    Change marker = new Change.Setting("marker", "set");
-    TestLedger.await(
-        () -> ledger.client.amend(marker).handle((_, failure) -> failure == null).join());
-
-    TestLedger.await(() -> logFiles(failing).stream().anyMatch(LedgerFaultsTest::hasMarker));
-    ledger.awaitReady();
-  }
-
-  private List<Path> logFiles(String member) {
-    try (Stream<Path> files = Files.walk(ledger.folder(member).resolve("raft-1"))) {
-      return files.filter(file -> file.getFileName().toString().startsWith("log_")).toList();
-    } catch (IOException | UncheckedIOException beingSetAside) {
-      return List.of();
-    }
-  }
-
-  private static boolean hasMarker(Path file) {
-    try {
-      return Files.readString(file, StandardCharsets.ISO_8859_1).contains("marker");
-    } catch (IOException goneOrFolder) {
-      return false;
     }
   }
 

@@ -49,16 +49,6 @@ class ReadRoundTest {
           return CompletableFuture.completedFuture(
               feeds.get(node).after(readerVersion).encode(new Encoder().number(0)).toBytes());
         }
-
-        @Override
-        public void tell(String node, Service service, byte[] request) {
-          throw new AssertionError();
-        }
-
-        @Override
-        public void serve(Service service, Network.Handler handler) {
-          throw new AssertionError();
-        }
       };
 
   private void knows(String member, int version) {

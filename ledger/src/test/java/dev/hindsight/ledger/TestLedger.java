@@ -8,11 +8,13 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -28,6 +30,9 @@ final class TestLedger implements AutoCloseable {
   final LocalNetworks networks = new LocalNetworks();
   final LedgerClient client;
   final LedgerAdmin admin;
+
+  /** The members whose disks report no room. */
+  final Set<String> full = ConcurrentHashMap.newKeySet();
 
   private final Path root;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
@@ -54,7 +59,12 @@ final class TestLedger implements AutoCloseable {
     servers.put(
         name,
         LedgerServer.start(
-            folder(name), names, networks.start(name), Writes.LAYOUT, ENTRIES_PER_SNAPSHOT));
+            folder(name),
+            names,
+            networks.start(name),
+            Writes.LAYOUT,
+            ENTRIES_PER_SNAPSHOT,
+            _ -> full.contains(name) ? 0 : Long.MAX_VALUE));
   }
 
   void stop(String name) {
@@ -91,6 +101,15 @@ final class TestLedger implements AutoCloseable {
 
   Path folder(String name) {
     return root.resolve(name);
+  }
+
+  /** A member's files whose names match. */
+  List<Path> files(String member, String namePattern) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-1"))) {
+      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
+    } catch (IOException | UncheckedIOException changedMeanwhile) {
+      return List.of();
+    }
   }
 
   void wipe(String name) throws IOException {

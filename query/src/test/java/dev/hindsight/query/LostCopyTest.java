@@ -178,9 +178,4 @@ class LostCopyTest implements Network {
   public void tell(String node, Service service, byte[] request) {
     copy(node).tell(node, service, request);
   }
-
-  @Override
-  public void serve(Service service, Handler handler) {
-    throw new UnsupportedOperationException("a gateway serves no fragments");
-  }
 }

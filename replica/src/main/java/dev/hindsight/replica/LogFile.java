@@ -2,6 +2,7 @@ package dev.hindsight.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -20,7 +21,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +115,7 @@ final class LogFile implements AutoCloseable {
     int writeTo = end <= zeroedTo ? end : end + Math.min(ZERO_AHEAD_BYTES, 4096 + end);
     ByteBuffer buffer = ByteBuffer.allocate(writeTo - length);
     for (byte[] payload : payloads) {
-      buffer.putInt(payload.length).putInt(checksum(payload)).put(payload);
+      buffer.putInt(payload.length).putInt(Checksums.of(payload, payload.length)).put(payload);
     }
     Folders.write(channel, buffer.array(), length);
     channel.force(false);
@@ -173,7 +173,7 @@ final class LogFile implements AutoCloseable {
         }
         byte[] payload = new byte[size];
         input.readFully(payload);
-        if (checksum(payload) != expected) {
+        if (Checksums.of(payload, payload.length) != expected) {
           break;
         }
         if (offset == 0) {
@@ -198,11 +198,5 @@ final class LogFile implements AutoCloseable {
           "%s has format '%s' %d, but this program reads version %d"
               .formatted(path, name, version, FORMAT_VERSION));
     }
-  }
-
-  private static int checksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
   }
 }

@@ -319,16 +319,6 @@ final class SimulatedCluster {
           ErrorCode.NODE_UNREACHABLE,
           () -> deliver(node, request));
     }
-
-    @Override
-    public void tell(String node, Service service, byte[] message) {
-      call(node, service, message, 0);
-    }
-
-    @Override
-    public void serve(Service service, Handler handler) {
-      throw new UnsupportedOperationException("messages are delivered by the cluster");
-    }
   }
 
   private final class Remote implements LedgerClient {

@@ -4,6 +4,7 @@ import static dev.hindsight.storage.PageCache.NO_TICKET;
 import static dev.hindsight.storage.PageCache.PAGE_BITS;
 import static dev.hindsight.storage.PageCache.PAGE_BYTES;
 
+import dev.hindsight.core.Checksums;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +53,7 @@ final class PagedFile implements SegmentBytes {
       StoredFile.read(path, channel, at, chunk.clear().limit(length(at, CHUNK_BYTES)));
       for (int start = 0; start < chunk.limit(); start += PAGE_BYTES) {
         checksums[(int) ((at + start) >>> PAGE_BITS)] =
-            checksum(chunk.slice(start, length(at + start, PAGE_BYTES)));
+            Checksums.of(chunk.slice(start, length(at + start, PAGE_BYTES)));
       }
       whole.update(chunk);
     }
@@ -61,12 +62,6 @@ final class PagedFile implements SegmentBytes {
 
   private int length(long at, int most) {
     return (int) Math.min(most, size - at);
-  }
-
-  private static int checksum(ByteBuffer page) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(page);
-    return (int) checksum.getValue();
   }
 
   @Override
@@ -121,7 +116,7 @@ final class PagedFile implements SegmentBytes {
     HindsightException found;
     try {
       StoredFile.read(path, channel, at, slot.limit(length(at, PAGE_BYTES)));
-      if (checksum(slot) == checksums[page]) {
+      if (Checksums.of(slot) == checksums[page]) {
         return;
       }
       found = StoredFile.damaged(path, "the page at byte " + at + " has changed");

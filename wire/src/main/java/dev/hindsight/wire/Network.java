@@ -45,8 +45,12 @@ public interface Network {
   }
 
   /** Sends a request that has no reply, and may be lost. */
-  void tell(String node, Service service, byte[] request);
+  default void tell(String node, Service service, byte[] request) {
+    call(node, service, request, 0);
+  }
 
   /** Until a service has its handler, requests for it fail as {@code NOT_READY}. */
-  void serve(Service service, Handler handler);
+  default void serve(Service service, Handler handler) {
+    throw new UnsupportedOperationException(self() + " only calls other nodes");
+  }
 }

@@ -23,6 +23,9 @@ public record SegmentFile(long load, int number, long length, long checksum) {
 
   private static final int READ_BYTES = 64 << 10;
 
+  /** The CRC-32C of any bytes that end in their own, as a segment does. */
+  private static final long SOUND = 0x48674BC7;
+
   /** Describes a file by reading it. */
   public static SegmentFile of(long load, int number, Path file) throws IOException {
     try (CheckedInputStream input =
@@ -34,6 +37,10 @@ public record SegmentFile(long load, int number, long length, long checksum) {
       }
       return new SegmentFile(load, number, length, input.getChecksum().getValue());
     }
+  }
+
+  public boolean isSound() {
+    return checksum == SOUND;
   }
 
   /** Reads the chunk of any file that starts at an offset. It is short only at the end. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Checksums;
 import dev.hindsight.core.HindsightException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -20,7 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ final class LogFile implements AutoCloseable {
         int length = in.readInt();
         int checksum = in.readInt();
         byte[] record = in.readNBytes(Math.max(0, length));
-        if (record.length != length || checksum(record) != checksum) {
+        if (record.length != length || Checksums.of(record, record.length) != checksum) {
           throw new EOFException("a record is torn or damaged");
         }
         reader.accept(record);
@@ -84,7 +84,12 @@ final class LogFile implements AutoCloseable {
 
   void append(byte[] record) throws IOException {
     ByteBuffer framed = ByteBuffer.allocate(2 * Integer.BYTES + record.length);
-    write(framed.putInt(record.length).putInt(checksum(record)).put(record).flip());
+    write(
+        framed
+            .putInt(record.length)
+            .putInt(Checksums.of(record, record.length))
+            .put(record)
+            .flip());
   }
 
   void sync() throws IOException {
@@ -106,11 +111,5 @@ final class LogFile implements AutoCloseable {
     while (bytes.hasRemaining()) {
       size += requireNonNull(channel).write(bytes);
     }
-  }
-
-  private static int checksum(byte[] record) {
-    CRC32C crc = new CRC32C();
-    crc.update(record);
-    return (int) crc.getValue();
   }
 }
