@@ -3,6 +3,8 @@ package dev.hindsight.functions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param real the value of a float or a double
  */
 record Numeric(Type type, BigDecimal exact, double real) {
-  /** Longer numbers overflow, which is an error. It bounds the cost of one operation. */
+  /** Bounds the cost of one operation. A longer result overflows; a longer literal is refused. */
   static final int MAX_DIGITS = 4096;
 
   private static final int LONG_DIGITS = 18;
@@ -68,7 +70,8 @@ record Numeric(Type type, BigDecimal exact, double real) {
       case DOUBLE -> parseReal(term.text(), Type.DOUBLE);
       case TYPED -> {
         IntegerRange range = IntegerRange.of(requireNonNull(term.datatype()));
-        Numeric number = parseExact(term.bytes(), Strings.start(term), Type.INTEGER);
+        Numeric number =
+            range == null ? null : parseExact(term.bytes(), Strings.start(term), Type.INTEGER);
         yield range != null && number != null && range.contains(number.exact) ? number : null;
       }
       default -> null;
@@ -98,8 +101,12 @@ record Numeric(Type type, BigDecimal exact, double real) {
         return null;
       }
     }
-    if (digits == 0 || digits > MAX_DIGITS) {
+    if (digits == 0) {
       return null;
+    }
+    if (digits > MAX_DIGITS) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "a number has more than " + MAX_DIGITS + " digits");
     }
     if (digits > LONG_DIGITS) {
       return ofExact(type, new BigDecimal(new String(bytes, start, bytes.length - start, UTF_8)));

@@ -238,4 +238,14 @@ class EvaluatorTest {
         new int[] {8, 5, 3, 0, 2, 3, 1, 4, 7, 5, 6},
         TermOrder.ranks(scope.terms(), ids, ids.length, () -> {}));
   }
+
+  @Test
+  void aNumberTooLongToReadIsRefusedAndNotCalledIllFormed() {
+    int[][] columns = {{scope.terms().intern(Term.of(TermKind.INTEGER, "9".repeat(5000)))}};
+    Evaluator isNumeric =
+        Evaluator.compile(new Expression.Call("isnumeric", List.of(new Operand.Variable(0))));
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED,
+        assertThrows(HindsightException.class, () -> isNumeric.test(scope, columns, 0)).code());
+  }
 }

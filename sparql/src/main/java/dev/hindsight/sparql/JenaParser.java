@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -9,6 +10,8 @@ import dev.hindsight.rdf.TermRules;
 import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.irix.IRIx;
@@ -31,7 +34,7 @@ import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Jena's SPARQL 1.1 parser, with a limit on nesting. It never looks inside a constant, so whether a
+ * Jena's SPARQL 1.1 parser, with limits on size. It never looks inside a constant, so whether a
  * query parses does not depend on its parameters.
  */
 final class JenaParser extends SPARQLParser11 {
@@ -54,7 +57,7 @@ final class JenaParser extends SPARQLParser11 {
   private final Deque<Enclosing> enclosing = new ArrayDeque<>();
 
   private JenaParser(String text) {
-    super(new DepthLimitedTokens(text));
+    super(new LimitedTokens(text));
   }
 
   private interface Production {
@@ -171,21 +174,29 @@ final class JenaParser extends SPARQLParser11 {
     };
   }
 
-  /** Jena would refuse a graph that FROM NAMED lists twice. */
+  /** Jena would search these lists for each new name, and refuse a graph that is named twice. */
   private static final class RepeatableNames extends Query {
     @Override
     public void addNamedGraphURI(String iri) {
-      if (!usesNamedGraphURI(iri)) {
-        super.addNamedGraphURI(iri);
+      getNamedGraphURIs().add(iri);
+    }
+
+    @Override
+    public void addDescribeNode(Node node) {
+      if (node.isURI()) {
+        getResultURIs().add(node);
+      } else {
+        super.addDescribeNode(node);
       }
     }
   }
 
-  private static final class DepthLimitedTokens extends SPARQLParser11TokenManager {
+  private static final class LimitedTokens extends SPARQLParser11TokenManager {
     private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
+    private final Set<String> variables = new HashSet<>();
     private int depth;
 
-    DepthLimitedTokens(String text) {
+    LimitedTokens(String text) {
       // The stream grows its buffer in small steps, which is quadratic in a long literal.
       super(new JavaCharStream(new StringReader(text), 1, 1, bufferLength(text)));
       input_stream.setTabSize(1);
@@ -207,6 +218,10 @@ final class JenaParser extends SPARQLParser11 {
       switch (token.kind) {
         case LPAREN, LBRACE, LBRACKET -> depth++;
         case RPAREN, RBRACE, RBRACKET -> depth--;
+        case VAR1, VAR2 -> {
+          variables.add(token.image.substring(1));
+          SizeLimit.VARIABLES.check(variables.size());
+        }
         default -> {}
       }
       if (depth > MAX_BRACKET_DEPTH) {

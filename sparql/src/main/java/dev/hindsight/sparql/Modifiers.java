@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class Modifiers {
     result = extended(result, selected, names);
     result = valuesLast ? withValues(result, query, names) : result;
     if (query.hasOrderBy() && !query.isAskType()) {
+      SizeLimit.STEPS.check(query.getOrderBy().size());
       result = ordered(result, query.getOrderBy(), new Expressions(names));
     }
     result = new Algebra.Project(result, names.slots(projected));

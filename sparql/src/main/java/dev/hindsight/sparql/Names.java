@@ -1,6 +1,7 @@
 package dev.hindsight.sparql;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
 import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class Names {
   }
 
   int freshSlot() {
+    SizeLimit.VARIABLES.check(query.slots + 1);
     return query.slots++;
   }
 

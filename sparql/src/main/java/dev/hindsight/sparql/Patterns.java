@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -48,6 +49,7 @@ final class Patterns {
     for (Algebra input : inputs) {
       flat.addAll(input instanceof Algebra.Join(List<Algebra> nested) ? nested : List.of(input));
     }
+    SizeLimit.JOINED.check(flat.size());
     return flat.size() == 1 ? flat.getFirst() : new Algebra.Join(flat);
   }
 
@@ -56,6 +58,7 @@ final class Patterns {
     for (Algebra input : inputs) {
       flat.addAll(input instanceof Algebra.Union(List<Algebra> nested) ? nested : List.of(input));
     }
+    SizeLimit.STEPS.check(flat.size());
     return flat.size() == 1 ? flat.getFirst() : new Algebra.Union(flat);
   }
 
@@ -100,6 +103,7 @@ final class Patterns {
         conditions.addAll(expressions.conjuncts(filter.getExpr()));
       }
     }
+    SizeLimit.JOINED.check(conditions.size());
     return conditions;
   }
 

@@ -57,7 +57,7 @@ final class Translator {
         form,
         outputs.stream().map(Var::getVarName).toList(),
         List.copyOf(template),
-        described.stream().map(Nodes::term).toList(),
+        described.stream().distinct().map(Nodes::term).toList(),
         query.hasDatasetDescription()
             ? new Dataset(graphs(query.getGraphURIs()), graphs(query.getNamedGraphURIs()))
             : Dataset.EVERYTHING);

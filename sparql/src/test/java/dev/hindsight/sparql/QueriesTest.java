@@ -235,4 +235,18 @@ class QueriesTest {
           expected, Queries.parseInFull(text, "http://base/a/").parameters()[0].toString());
     }
   }
+
+  @Test
+  void aQueryTooWideToPlanIsRefused() {
+    for (String text :
+        List.of(
+            "ASK {" + " ?s <urn:p> ?o .".repeat(4097) + "}",
+            "ASK {" + " FILTER(?x = <urn:a>)".repeat(4097) + "}",
+            "ASK { {}" + " UNION {}".repeat(65_536) + "}",
+            IntStream.range(0, 8193)
+                .mapToObj(i -> "?v" + i)
+                .collect(Collectors.joining(" ", "SELECT ", " {}")))) {
+      assertTrue(refusal(text).getMessage().startsWith("the query has more than"));
+    }
+  }
 }

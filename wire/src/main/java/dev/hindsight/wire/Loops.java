@@ -13,17 +13,26 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 
 /** Event loops and the channel types that go with them: epoll on Linux, NIO elsewhere. */
 public final class Loops {
   static final boolean EPOLL = io.netty.channel.epoll.Epoll.isAvailable();
+
+  /** A plan's steps call one another, up to thousands deep. Only the pages touched are resident. */
+  private static final long STACK_BYTES = 32L << 20;
 
   private Loops() {}
 
   public static EventLoopGroup create(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
         count,
-        new DefaultThreadFactory(name, true),
+        new DefaultThreadFactory(name, true) {
+          @Override
+          protected Thread newThread(Runnable task, String threadName) {
+            return new FastThreadLocalThread(threadGroup, task, threadName, STACK_BYTES);
+          }
+        },
         EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 

@@ -181,4 +181,14 @@ class QueriesTest extends OnSmallCluster {
       SmallCluster.await(() -> client.get("/ready").status() == 200);
     }
   }
+
+  @Test
+  void aWideQueryIsAnsweredUpToItsLimit() {
+    String group = " VALUES ?x { 1 }".repeat(1500);
+    assertEquals(List.of("1"), client.rows("SELECT ?x {" + group + "}"));
+    String groups = "ASK { {}" + (" UNION {" + group + "}").repeat(8) + "}";
+    assertEquals(
+        "400 LIMIT_EXCEEDED",
+        client.send("POST", "/sparql", "application/sparql-query", groups).problem());
+  }
 }

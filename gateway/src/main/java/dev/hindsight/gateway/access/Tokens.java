@@ -32,7 +32,9 @@ public final class Tokens {
 
   private static final String KEY_PREFIX = "token/v1/";
   private static final String REVOKED_ROOT_PREFIX = "revoked-root/v1/";
-  private static final int MAX_TOKENS = 10_000;
+
+  /** Below the ledger's limit on settings, so that there is room to revoke the root token. */
+  private static final int MAX_TOKENS = 1000;
 
   private final LedgerClient ledger;
   private final @Nullable String rootHash;
@@ -120,7 +122,7 @@ public final class Tokens {
       throw new HindsightException(ErrorCode.CONFLICT, "there is already a token named " + name);
     }
     if (all.size() >= MAX_TOKENS) {
-      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the limit is 10,000 tokens");
+      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the limit is 1,000 tokens");
     }
     String secret = Secrets.create();
     set(KEY_PREFIX + Secrets.hash(secret), new String(Json.write(grant), UTF_8));

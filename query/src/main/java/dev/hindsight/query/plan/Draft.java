@@ -66,7 +66,9 @@ final class Draft {
 
     Slots predecessors = after;
     items.add(
-        numbering.item(id -> new Item(id, operation, variables, needs, predecessors, repeatable)));
+        numbering.item(
+            items.size(),
+            id -> new Item(id, operation, variables, needs, predecessors, repeatable)));
     fragile.add(ownFragile);
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.algebra.SizeLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -10,6 +11,7 @@ import java.util.function.IntFunction;
 final class Numbering {
   private final Shape shape;
   private final List<Item> items = new ArrayList<>();
+  private long squaredSizes;
   private int blocks;
   private int slots;
   private int parameters;
@@ -28,7 +30,11 @@ final class Numbering {
     return parameters++;
   }
 
-  Item item(IntFunction<Item> numbered) {
+  /** Adds an item at a position in its block. The blocks' sizes count by their squares. */
+  Item item(int position, IntFunction<Item> numbered) {
+    squaredSizes += 2L * position + 1;
+    SizeLimit.JOINED.check((int) Math.sqrt((double) squaredSizes));
+    SizeLimit.STEPS.check(items.size() + 1);
     items.add(numbered.apply(items.size()));
     return items.getLast();
   }

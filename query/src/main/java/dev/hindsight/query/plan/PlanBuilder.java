@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ public final class PlanBuilder {
   private int slots;
 
   /** The parameters of the fragment being built; null at the gateway. */
-  private @Nullable Slots shipped;
+  private @Nullable BitSet shipped;
 
   private PlanBuilder(Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
     this.outline = outline;
@@ -151,7 +153,7 @@ public final class PlanBuilder {
         (overlaps ? bindable : bindable.and(demand.live().plus(part.before().possible())))
             .minus(settled);
 
-    shipped = Slots.NONE;
+    shipped = new BitSet();
     Demand wanted = Demand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
@@ -171,7 +173,7 @@ public final class PlanBuilder {
             plan,
             slots + 1,
             outline.items(),
-            requireNonNull(shipped).toArray(),
+            requireNonNull(shipped).stream().toArray(),
             keys.toArray(),
             outputs.toArray(),
             distinct);
@@ -364,7 +366,8 @@ public final class PlanBuilder {
   /** Notes the parameters that a fragment will need. */
   private Expression noted(Expression expression) {
     if (expression instanceof Operand.Parameter(int index) && shipped != null) {
-      shipped = shipped.with(index);
+      SizeLimit.SENT_CONSTANTS.check(index + 1);
+      shipped.set(index);
     } else if (expression instanceof Expression.Call call) {
       call.arguments().forEach(this::noted);
     }

@@ -20,6 +20,9 @@ public final class Planner {
   /** About how many moves are costed in one block. */
   private static final int MOVES_PER_BLOCK = 1500;
 
+  /** In a block of hundreds of items, only so many are costed, whatever that does to the plan. */
+  private static final int MOST_MOVES_PER_BLOCK = 50_000;
+
   /** When unfinished plans are compared, each row in flight is charged for a further probe. */
   private static final double PENDING_ROW_MICROS = Work.KEY_MICROS + Work.PROBE_MICROS;
 
@@ -219,6 +222,9 @@ public final class Planner {
         anchored.add(option);
       }
     }
-    return eager != null ? List.of(eager) : anchored.isEmpty() ? legal : anchored;
+    List<Option> worthCosting =
+        eager != null ? List.of(eager) : anchored.isEmpty() ? legal : anchored;
+    return worthCosting.subList(
+        0, Math.min(worthCosting.size(), MOST_MOVES_PER_BLOCK / plan.block().items().size()));
   }
 }
