@@ -33,7 +33,7 @@ public final class Loops {
             return new FastThreadLocalThread(threadGroup, task, threadName, STACK_BYTES);
           }
         },
-        EPOLL ? EpollIoHandler.newFactory(0, Rests::new) : NioIoHandler.newFactory());
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {
