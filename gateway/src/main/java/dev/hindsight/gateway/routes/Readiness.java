@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** Finds out, by asking them, whether the ledger and the replicas can answer. */
 public final class Readiness {
   private static final long PROBE_MILLIS = 1000;
-  private static final long CONFIRM_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long LEAST_CONFIRM_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A new gateway must first shake hands with each node, in code that is not compiled yet. */
+  private static final long CONFIRM_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final long CONFIRM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -132,13 +136,20 @@ public final class Readiness {
    */
   public Catalog confirmBlank(Catalog blank) {
     long start = System.nanoTime();
+    long nodes =
+        blank.layout().shards().stream()
+            .flatMap(shard -> shard.nodes().stream())
+            .filter(node -> !network.sharesMachine(node))
+            .distinct()
+            .count();
+    long patienceNanos = Math.max(LEAST_CONFIRM_NANOS, nodes * CONFIRM_NANOS_PER_NODE);
     Catalog catalog = blank;
     while (catalog.isBlank()) {
       Survey survey = Fiber.await(probe(catalog));
       if (survey.servesAny()) {
         break;
       }
-      if (System.nanoTime() - start > CONFIRM_NANOS) {
+      if (System.nanoTime() - start > patienceNanos) {
         throw new HindsightException(
             ErrorCode.NOT_READY,
             "the ledger knows of no write, and not every shard confirms that: start the nodes that are down, or rebuild the ledger if it has lost its data");
