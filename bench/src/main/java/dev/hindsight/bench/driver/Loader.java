@@ -55,35 +55,37 @@ public final class Loader {
   public static long send(List<Slice> slices, Destination to, int threads, LongConsumer progress)
       throws IOException {
     LongAdder sent = new LongAdder();
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      List<Future<Slice>> tasks = new ArrayList<>();
-      for (Slice slice : slices) {
-        tasks.add(
-            pool.submit(
-                () -> {
-                  to.receive(slice, out -> slice.writeTo(out, sent::add));
-                  return slice;
-                }));
-      }
-      pool.shutdown();
-      try {
-        boolean finished;
-        do {
-          finished = pool.awaitTermination(250, TimeUnit.MILLISECONDS);
-          for (Future<Slice> task : tasks) {
-            if (task.isDone()) {
-              task.get();
-            }
+    // Not closed, which would keep a failure untold until the loads under way had ended.
+    ExecutorService pool =
+        Executors.newFixedThreadPool(threads, Thread.ofPlatform().daemon().factory());
+    List<Future<Slice>> tasks = new ArrayList<>();
+    for (Slice slice : slices) {
+      tasks.add(
+          pool.submit(
+              () -> {
+                to.receive(slice, out -> slice.writeTo(out, sent::add));
+                return slice;
+              }));
+    }
+    pool.shutdown();
+    try {
+      boolean finished;
+      do {
+        finished = pool.awaitTermination(250, TimeUnit.MILLISECONDS);
+        for (Future<Slice> task : tasks) {
+          if (task.isDone()) {
+            task.get();
           }
-          progress.accept(sent.sum());
-        } while (!finished);
-      } catch (ExecutionException failed) {
-        pool.shutdownNow();
-        throw new IOException(requireNonNull(failed.getCause()).getMessage(), failed);
-      } catch (InterruptedException interrupted) {
-        Thread.currentThread().interrupt();
-        throw new IOException("the load was interrupted", interrupted);
-      }
+        }
+        progress.accept(sent.sum());
+      } while (!finished);
+    } catch (ExecutionException failed) {
+      throw new IOException(requireNonNull(failed.getCause()).getMessage(), failed);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the load was interrupted", interrupted);
+    } finally {
+      pool.shutdownNow();
     }
     return sent.sum();
   }

@@ -136,13 +136,7 @@ public final class Readiness {
    */
   public Catalog confirmBlank(Catalog blank) {
     long start = System.nanoTime();
-    long nodes =
-        blank.layout().shards().stream()
-            .flatMap(shard -> shard.nodes().stream())
-            .filter(node -> !network.sharesMachine(node))
-            .distinct()
-            .count();
-    long patienceNanos = Math.max(LEAST_CONFIRM_NANOS, nodes * CONFIRM_NANOS_PER_NODE);
+    long patienceNanos = patienceNanos(blank, network);
     Catalog catalog = blank;
     while (catalog.isBlank()) {
       Survey survey = Fiber.await(probe(catalog));
@@ -158,6 +152,16 @@ public final class Readiness {
       catalog = Fiber.await(ledger.snapshot());
     }
     return catalog;
+  }
+
+  static long patienceNanos(Catalog catalog, Network network) {
+    long nodes =
+        catalog.layout().shards().stream()
+            .flatMap(shard -> shard.nodes().stream())
+            .filter(node -> !network.sharesMachine(node))
+            .distinct()
+            .count();
+    return Math.max(LEAST_CONFIRM_NANOS, nodes * CONFIRM_NANOS_PER_NODE);
   }
 
   /** Callers share a round that is under way, so asking often costs the cluster little. */
