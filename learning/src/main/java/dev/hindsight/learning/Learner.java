@@ -52,7 +52,9 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private static final int LEAST_TICKS_PER_EXCHANGE = 2;
   private static final int MOST_TICKS_PER_EXCHANGE = 12;
   private static final int GATEWAYS_PER_TICK = 8;
-  private static final double UNKNOWN_SHAPE_MICROS = 1_000;
+
+  /** A shape that may never come again should not count as heavy by a small error of estimate. */
+  private static final double FIRST_ESTIMATE_SHARE = 0.1;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -142,12 +144,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
   }
 
-  /** About how much CPU time the query will take, on all nodes. It never plans or waits. */
+  /** About how much CPU time the query will take, on all nodes. It plans a shape that is new. */
   public double predictedMicros(Query query) {
     KnownShape shape = shapes.policy().getIfPresentQuietly(query.shape().id());
     Selection selection = shape == null ? null : shape.cellOf(query).selection.get();
     if (selection == null) {
-      return UNKNOWN_SHAPE_MICROS;
+      return FIRST_ESTIMATE_SHARE
+          * selector.select(cellOf(query), query.catalog()).forecast().mean();
     }
     return skipsHistory(query)
         ? selection.baseline().choices().costMicros()

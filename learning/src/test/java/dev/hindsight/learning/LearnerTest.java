@@ -123,6 +123,14 @@ class LearnerTest {
   }
 
   @Test
+  void aCrossJoinIsPredictedToBeHeavyAtFirstSight() {
+    Query crossJoin = query("SELECT * { ?a ?p ?b . ?c ?q ?d }", false);
+
+    assertTrue(learner.predictedMicros(crossJoin) > 1_000_000);
+    assertTrue(learner.predictedMicros(query(text("left", 0), false)) < 100_000);
+  }
+
+  @Test
   void aLearnedPlanOutlivesTheGatewayAndThePlanner() {
     planner();
     String plan = learn(learner);

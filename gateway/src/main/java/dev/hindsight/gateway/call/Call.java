@@ -228,8 +228,10 @@ public final class Call implements AutoCloseable {
       return false;
     }
     heavy = true;
+    // In this order, or it would wait for a long fiber's turn in a light query's place.
+    boolean waited = moveTo(lane(Admission.Kind.HEAVY));
     Fiber.becomeLong();
-    return moveTo(lane(Admission.Kind.HEAVY));
+    return waited;
   }
 
   /**
