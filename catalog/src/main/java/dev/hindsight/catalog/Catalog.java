@@ -14,10 +14,19 @@ import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
+  /** The store of each graph, and no less than that takes when encoded. */
+  private record Homes(PMap<Term, Integer> stores, long bytes) {
+    static final Homes NONE = new Homes(HashTreePMap.empty(), 0);
+
+    Homes plus(Term graph, int store) {
+      return new Homes(stores.plus(graph, store), bytes + Catalog.bytes(graph));
+    }
+  }
+
   private final long version;
   private final Layout layout;
   private final long[] lastCommits;
-  private final PMap<Term, Integer> homes;
+  private final Homes homes;
   private final Summary summary;
   private final Statistics statistics;
   private final PMap<String, String> settings;
@@ -26,7 +35,7 @@ public final class Catalog {
       long version,
       Layout layout,
       long[] lastCommits,
-      PMap<Term, Integer> homes,
+      Homes homes,
       Summary summary,
       Statistics statistics,
       PMap<String, String> settings) {
@@ -45,7 +54,7 @@ public final class Catalog {
             0,
             Layout.EMPTY,
             new long[0],
-            HashTreePMap.empty(),
+            Homes.NONE,
             Summary.EMPTY,
             Statistics.EMPTY,
             TreePMap.empty())
@@ -77,13 +86,23 @@ public final class Catalog {
 
   /** The id of the graph's home store, or -1 if it was never written or assigned. */
   public int home(Term graph) {
-    Integer store = homes.get(graph);
+    Integer store = homes.stores.get(graph);
     return store == null ? -1 : store;
   }
 
   /** Every graph that has a home, empty or not. The same object until a graph is added. */
   public Map<Term, Integer> graphs() {
-    return homes;
+    return homes.stores;
+  }
+
+  /** No less than its graphs, summaries and counts take when encoded. */
+  public long contentBytes() {
+    return homes.bytes + summary.bytes() + statistics.bytes();
+  }
+
+  /** A term with its length, and a store or a mask of stores. */
+  static long bytes(Term term) {
+    return term.bytes().length + 14L;
   }
 
   public Summary summary() {
@@ -140,7 +159,7 @@ public final class Catalog {
     for (int shard : record.shards()) {
       newLastCommits[shard] = version + 1;
     }
-    PMap<Term, Integer> newHomes = homes;
+    Homes newHomes = homes;
     for (CommitRecord.GraphHome home : record.graphs()) {
       newHomes = assigned(newHomes, home.graph(), layout.store(home.store()), layout);
     }
@@ -161,16 +180,15 @@ public final class Catalog {
     for (int shard = lastCommits.length; shard < newLastCommits.length; shard++) {
       newLastCommits[shard] = next.shard(shard).bornVersion();
     }
-    PMap<Term, Integer> newHomes = homes;
+    Homes newHomes = homes;
     for (Store store : next.stores()) {
       newHomes = assigned(newHomes, store.graph(), store, next);
     }
     return new Catalog(newVersion, next, newLastCommits, newHomes, summary, statistics, settings);
   }
 
-  private static PMap<Term, Integer> assigned(
-      PMap<Term, Integer> homes, Term graph, Store store, Layout layout) {
-    Integer home = homes.get(graph);
+  private static Homes assigned(Homes homes, Term graph, Store store, Layout layout) {
+    Integer home = homes.stores.get(graph);
     if (home == null) {
       return homes.plus(graph, store.id());
     }
@@ -192,7 +210,7 @@ public final class Catalog {
     layout.encode(out.number(version));
     Arrays.stream(lastCommits).forEach(out::number);
     out.list(
-        new TreeMap<>(homes).entrySet(),
+        new TreeMap<>(homes.stores).entrySet(),
         (_, home) -> out.term(home.getKey()).number(home.getValue()));
     out.list(
         settings.entrySet(),
@@ -206,7 +224,7 @@ public final class Catalog {
     Layout layout = Layout.decode(in);
     long[] lastCommits = new long[layout.shards().size()];
     Arrays.setAll(lastCommits, _ -> in.number());
-    PMap<Term, Integer> homes = HashTreePMap.empty();
+    Homes homes = Homes.NONE;
     for (int left = in.count(); left > 0; left--) {
       homes = homes.plus(in.term(), in.below(layout.stores().size()));
     }

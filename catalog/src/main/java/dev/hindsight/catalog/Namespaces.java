@@ -65,6 +65,11 @@ public final class Namespaces {
     return of(both);
   }
 
+  /** No less than it takes when encoded. */
+  long bytes() {
+    return 2 + 5L * sorted.length;
+  }
+
   public void encode(Encoder out) {
     out.bool(this == ANY).ints(sorted);
   }

@@ -11,7 +11,7 @@ import org.pcollections.PMap;
 
 /** The counts of every store and predicate, and the epoch that says when they moved by much. */
 final class Statistics {
-  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty());
+  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty(), 0);
 
   /** Without it, the first few triples of each new predicate would each start an epoch. */
   private static final long LEAST_DRIFT_TRIPLES = 64;
@@ -25,6 +25,12 @@ final class Statistics {
       this(counts, counts.triples());
     }
 
+    /** Six numbers, two reals, and a hash and a number for each heavy term. */
+    long bytes() {
+      return 64
+          + 16L * (atEpoch.subjects().heaviest().size() + atEpoch.objects().heaviest().size());
+    }
+
     Counts now() {
       return atEpoch.scaledTo(triples);
     }
@@ -32,14 +38,21 @@ final class Statistics {
 
   private final long epoch;
   private final PMap<Key, Tally> tallies;
+  private final long bytes;
 
-  private Statistics(long epoch, PMap<Key, Tally> tallies) {
+  private Statistics(long epoch, PMap<Key, Tally> tallies, long bytes) {
+    this.bytes = bytes;
     this.epoch = epoch;
     this.tallies = tallies;
   }
 
   long epoch() {
     return epoch;
+  }
+
+  /** No less than its tallies take when encoded. Only a new tally or a load raises it. */
+  long bytes() {
+    return bytes;
   }
 
   Counts counts(int store, Term predicate) {
@@ -52,13 +65,19 @@ final class Statistics {
     Tally moved = new Tally(old.atEpoch, Math.max(0, old.triples + effect.tripleChange()));
     Counts loaded = effect.loaded();
     if (loaded != null) {
-      return new Statistics(epoch + 1, tallies.plus(key, new Tally(moved.now().plus(loaded))));
+      return with(epoch + 1, key, new Tally(moved.now().plus(loaded)));
     }
     long base = old.atEpoch.triples();
     if (Math.abs(moved.triples - base) > Math.max(LEAST_DRIFT_TRIPLES, base / 4)) {
-      return new Statistics(epoch + 1, tallies.plus(key, new Tally(moved.now())));
+      return with(epoch + 1, key, new Tally(moved.now()));
     }
-    return moved.triples == old.triples ? this : new Statistics(epoch, tallies.plus(key, moved));
+    return moved.triples == old.triples ? this : with(epoch, key, moved);
+  }
+
+  private Statistics with(long newEpoch, Key key, Tally tally) {
+    Tally old = tallies.get(key);
+    long growth = tally.bytes() + (old == null ? Catalog.bytes(key.predicate) : -old.bytes());
+    return new Statistics(newEpoch, tallies.plus(key, tally), bytes + growth);
   }
 
   void encode(Encoder out) {
@@ -75,13 +94,14 @@ final class Statistics {
 
   static Statistics decode(Decoder in) {
     long epoch = in.number();
-    PMap<Key, Tally> tallies = HashTreePMap.empty();
+    Statistics statistics = new Statistics(epoch, HashTreePMap.empty(), 0);
     for (int left = in.count(); left > 0; left--) {
-      tallies =
-          tallies.plus(
+      statistics =
+          statistics.with(
+              epoch,
               new Key(in.below(Store.MAX_STORES), in.term()),
               new Tally(Counts.decode(in), in.number()));
     }
-    return new Statistics(epoch, tallies);
+    return statistics;
   }
 }

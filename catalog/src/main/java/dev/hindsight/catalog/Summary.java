@@ -16,7 +16,7 @@ import org.pcollections.PMap;
  * object until the summary widens, so what is derived from it can be cached by identity.
  */
 public final class Summary {
-  static final Summary EMPTY = new Summary(HashTreePMap.empty());
+  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0);
 
   private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
 
@@ -57,9 +57,16 @@ public final class Summary {
   }
 
   private final PMap<Term, Entry> entries;
+  private final long bytes;
 
-  private Summary(PMap<Term, Entry> entries) {
+  private Summary(PMap<Term, Entry> entries, long bytes) {
     this.entries = entries;
+    this.bytes = bytes;
+  }
+
+  /** No less than its entries take when encoded. */
+  long bytes() {
+    return bytes;
   }
 
   /** Every predicate that any store may hold. */
@@ -102,13 +109,19 @@ public final class Summary {
     if (allSubjects == oldSubjects && allObjects == oldObjects) {
       return this;
     }
+    long before = old.has(store) ? bytes(predicate, oldSubjects, oldObjects) : 0;
     return new Summary(
         entries.plus(
             predicate,
             new Entry(
                 old.stores | 1L << store,
                 old.put(old.subjects, store, allSubjects),
-                old.put(old.objects, store, allObjects))));
+                old.put(old.objects, store, allObjects))),
+        bytes - before + bytes(predicate, allSubjects, allObjects));
+  }
+
+  private static long bytes(Term predicate, Namespaces subjects, Namespaces objects) {
+    return Catalog.bytes(predicate) + subjects.bytes() + objects.bytes();
   }
 
   private Entry entry(Term predicate) {

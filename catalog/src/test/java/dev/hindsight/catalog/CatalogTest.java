@@ -12,6 +12,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -40,6 +41,41 @@ class CatalogTest {
     Encoder out = new Encoder();
     catalog.encode(out);
     return out.toBytes();
+  }
+
+  @Test
+  void contentBytesBoundTheEncodingAndSurviveIt() {
+    Random random = new Random(1);
+    Layout layout =
+        Layout.EMPTY
+            .with(new LayoutChange.AddStore("a", List.of(List.of("n"))))
+            .with(new LayoutChange.AddStore("b", List.of(List.of("n"))));
+    Catalog catalog = Catalog.of(layout);
+    for (int step = 0; step < 2_000; step++) {
+      Map<Long, Long> heaviest = new HashMap<>();
+      random.longs(random.nextInt(70)).forEach(hash -> heaviest.put(hash, 1L << 40));
+      Degrees degrees = new Degrees(1L << 40, 1, heaviest);
+      CommitRecord.Effect effect =
+          new CommitRecord.Effect(
+              random.nextInt(2),
+              Term.iri("urn:p" + random.nextInt(300)),
+              Namespaces.of(random.ints(1 + random.nextInt(9)).toArray()),
+              Namespaces.of(random.ints(random.nextInt(9)).toArray()),
+              random.nextInt(-100, 200),
+              random.nextInt(9) == 0 ? new Counts(1L << 40, degrees, degrees) : null,
+              null);
+      CommitRecord.GraphHome home =
+          new CommitRecord.GraphHome(Term.iri("urn:g" + random.nextInt(99)), 0);
+      catalog =
+          catalog.apply(
+              new CommitRecord(
+                  new WriteId(0, 0, step), new int[0], List.of(home), List.of(effect), 0));
+    }
+    Encoder out = new Encoder();
+    catalog.encode(out);
+
+    assertTrue(out.size() <= catalog.contentBytes() && catalog.contentBytes() < 2L * out.size());
+    assertEquals(catalog.contentBytes(), Catalog.decode(new Decoder(out.toBytes())).contentBytes());
   }
 
   @Test

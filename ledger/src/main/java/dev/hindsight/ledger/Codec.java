@@ -18,15 +18,8 @@ final class Codec {
 
   static Encoder command(Encoder out, Command command) {
     switch (command) {
-      case Command.Commit commit -> {
-        commit.record().encode(out.number(0));
-        ReadSet reads = commit.reads();
-        out.number(commit.epoch()).list(commit.holders(), Codec::holder).bool(reads != null);
-        if (reads != null) {
-          reads.encode(out);
-        }
-        out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
-      }
+      case Command.Commit commit -> commit(out.number(9), commit);
+      case Command.EarlierCommit(Command.Commit commit) -> commit(out.number(0), commit);
       case Command.Abort(WriteId id) -> id.encode(out.number(1));
       case Command.Incarnate(int shard, String node, long nonce) ->
           out.number(2).number(shard).string(node).fixed(nonce);
@@ -57,14 +50,7 @@ final class Codec {
 
   static Command command(Decoder in) {
     return switch (in.natural()) {
-      case 0 ->
-          new Command.Commit(
-              CommitRecord.decode(in),
-              in.number(),
-              in.list(Codec::holder),
-              in.bool() ? ReadSet.decode(in) : null,
-              in.string(),
-              in.list(Decoder::term));
+      case 0 -> new Command.EarlierCommit(commit(in));
       case 1 -> new Command.Abort(WriteId.decode(in));
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
       case 3 -> new Command.Applied(holder(in), in.number());
@@ -78,8 +64,29 @@ final class Codec {
               in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
               CommitRecord.decode(in));
       case 8 -> new Command.Recall(in.string());
+      case 9 -> commit(in);
       default -> throw Decoder.malformed("unknown ledger command");
     };
+  }
+
+  private static void commit(Encoder out, Command.Commit commit) {
+    commit.record().encode(out);
+    ReadSet reads = commit.reads();
+    out.number(commit.epoch()).list(commit.holders(), Codec::holder).bool(reads != null);
+    if (reads != null) {
+      reads.encode(out);
+    }
+    out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
+  }
+
+  private static Command.Commit commit(Decoder in) {
+    return new Command.Commit(
+        CommitRecord.decode(in),
+        in.number(),
+        in.list(Codec::holder),
+        in.bool() ? ReadSet.decode(in) : null,
+        in.string(),
+        in.list(Decoder::term));
   }
 
   /** Those up to the end of the input. */

@@ -45,6 +45,12 @@ public sealed interface Command {
   }
 
   /**
+   * A commit as versions before the limit on the catalog's bytes sent and logged it. It is exempt,
+   * or replaying their log could refuse what they acknowledged.
+   */
+  record EarlierCommit(Commit commit) implements Command {}
+
+  /**
    * Gives what a commit with this key would give if the key is known, else {@link Outcome.Done}.
    */
   record Recall(String idempotencyKey) implements Command {}

@@ -29,6 +29,8 @@ public final class LedgerState {
   static final long RESTORE_GAP = 1_000_000_000;
 
   /** The whole catalog must fit in one message to a starting gateway. */
+  static final long MAX_CONTENT_BYTES = 40 << 20;
+
   static final int MAX_GRAPHS = 250_000;
 
   static final int MAX_SETTINGS = 1024;
@@ -78,7 +80,10 @@ public final class LedgerState {
 
   public Outcome execute(Command command) {
     return switch (command) {
-      case Command.Commit commit -> once(commit.record().id(), () -> commit(commit));
+      case Command.Commit commit ->
+          once(commit.record().id(), () -> commit(commit, MAX_CONTENT_BYTES));
+      case Command.EarlierCommit(Command.Commit commit) ->
+          once(commit.record().id(), () -> commit(commit, Long.MAX_VALUE));
       case Command.Abort(WriteId id) ->
           once(id, () -> abort(id, new Refused(Reason.ABORTED, "the write was given up")));
       case Command.Amend(WriteId id, Change change) -> once(id, () -> amend(id, change));
@@ -110,7 +115,7 @@ public final class LedgerState {
         : firstTime.get();
   }
 
-  private Outcome commit(Command.Commit commit) {
+  private Outcome commit(Command.Commit commit, long mostContentBytes) {
     CommitRecord record = commit.record();
     Outcome earlier = settled.outcome(commit.idempotencyKey());
     if (earlier != null) {
@@ -151,6 +156,14 @@ public final class LedgerState {
     }
     if (next.graphs().size() > Math.max(MAX_GRAPHS, catalog.graphs().size())) {
       return abort(record.id(), invalid("a cluster has at most " + MAX_GRAPHS + " graphs"));
+    }
+    if (next.contentBytes() > Math.max(mostContentBytes, catalog.contentBytes())) {
+      return abort(
+          record.id(),
+          invalid(
+              "the names of a cluster's graphs and predicates, with their statistics, take at most "
+                  + (mostContentBytes >> 20)
+                  + " MiB"));
     }
     advanceTo(next);
     long version = catalog.version();

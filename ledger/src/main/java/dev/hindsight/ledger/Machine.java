@@ -1,6 +1,7 @@
 package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -134,12 +135,17 @@ final class Machine extends BaseStateMachine {
     Outcome outcome = read(current -> current.execute(command));
     long after = state.catalog().version();
     if (after > before) {
-      switch (command) {
-        case Command.Commit commit ->
-            feed.learn(new News(after, before, List.of(Codec.change(commit.record()))));
-        case Command.Amend amend ->
-            feed.learn(new News(after, before, List.of(Codec.change(amend.change()))));
-        default -> feed.skipTo(after);
+      Change change =
+          switch (command) {
+            case Command.Commit commit -> commit.record();
+            case Command.EarlierCommit earlier -> earlier.commit().record();
+            case Command.Amend amend -> amend.change();
+            default -> null;
+          };
+      if (change == null) {
+        feed.skipTo(after);
+      } else {
+        feed.learn(new News(after, before, List.of(Codec.change(change))));
       }
     }
     return outcome;

@@ -179,6 +179,35 @@ class LedgerStateTest {
     assertEquals(2, state.catalog().graphs().size());
   }
 
+  private Command.Commit newGraph(int number) {
+    return Writes.commit(
+        CommitRecord.builder().graph(iri(number + "g".repeat(12 << 20)), 0).build(Writes.id(0)),
+        List.of());
+  }
+
+  @Test
+  void aWriteThatWouldMakeTheCatalogTooLargeToSendIsRefused() {
+    assertCommitted(state.execute(write()));
+    IntStream.range(0, 3).forEach(number -> assertCommitted(state.execute(newGraph(number))));
+
+    assertRefused(Reason.INVALID, state.execute(newGraph(3)));
+    assertRefused(Reason.INVALID, state.execute(write("s", "p".repeat(3 << 20), holders)));
+    assertCommitted(state.execute(write()));
+  }
+
+  @Test
+  void anEarlierVersionsLogIsReplayedWholeAndItsPredicatesStayWritable() {
+    assertCommitted(state.execute(write()));
+    for (int number = 0; number < 4; number++) {
+      byte[] logged = Codec.command(new Encoder(), newGraph(number)).toBytes();
+      logged[0] = 0;
+      assertCommitted(state.execute(Codec.command(new Decoder(logged))));
+    }
+
+    IntStream.range(0, 200).forEach(_ -> assertCommitted(state.execute(write())));
+    assertRefused(Reason.INVALID, state.execute(write("s", "new", holders)));
+  }
+
   @Test
   void anUpdateIsRefusedOnlyIfWhatItReadHasChanged() {
     state.execute(write("s", "p", holders));
