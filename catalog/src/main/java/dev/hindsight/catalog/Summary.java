@@ -43,17 +43,6 @@ public final class Summary {
       }
       return copy.toArray(Namespaces[]::new);
     }
-
-    long storesWith(Namespaces[] side, int namespace) {
-      long found = 0;
-      int rank = 0;
-      for (long rest = stores; rest != 0; rest &= rest - 1) {
-        if (side[rank++].contains(namespace)) {
-          found |= Long.lowestOneBit(rest);
-        }
-      }
-      return found;
-    }
   }
 
   private final PMap<Term, Entry> entries;
@@ -77,17 +66,6 @@ public final class Summary {
   /** The mask of the stores that may hold the predicate. */
   public long stores(Term predicate) {
     return entry(predicate).stores;
-  }
-
-  /** The mask of the stores that may hold the predicate with a subject in the namespace. */
-  public long storesWithSubject(Term predicate, int namespace) {
-    Entry entry = entry(predicate);
-    return entry.storesWith(entry.subjects, namespace);
-  }
-
-  public long storesWithObject(Term predicate, int namespace) {
-    Entry entry = entry(predicate);
-    return entry.storesWith(entry.objects, namespace);
   }
 
   public Namespaces subjects(int store, Term predicate) {

@@ -143,9 +143,11 @@ class CatalogTest {
     assertSame(first.summary(), first.apply(insert(1, "urn:g:2")).summary());
     assertEquals(0b10, first.summary().stores(NAME));
     assertEquals(0b11, wider.stores(NAME));
-    assertEquals(0b01, wider.storesWithSubject(NAME, Term.iri("urn:d:9").namespace()));
-    assertEquals(0b10, wider.storesWithSubject(NAME, Term.iri("urn:g:9").namespace()));
-    assertEquals(0, wider.storesWithObject(NAME, Term.iri("urn:g:9").namespace()));
+    int drug = Term.iri("urn:d:9").namespace();
+    int gene = Term.iri("urn:g:9").namespace();
+    assertTrue(wider.subjects(0, NAME).contains(drug) && !wider.subjects(1, NAME).contains(drug));
+    assertTrue(wider.subjects(1, NAME).contains(gene) && !wider.subjects(0, NAME).contains(gene));
+    assertTrue(!wider.objects(0, NAME).contains(gene) && !wider.objects(1, NAME).contains(gene));
   }
 
   @Test
@@ -154,11 +156,11 @@ class CatalogTest {
     for (int i = 0; i < 2 * Namespaces.CAP; i++) {
       catalog = catalog.apply(insert(0, "urn:" + i + ":x"));
       for (int earlier = 0; earlier <= i; earlier++) {
-        assertEquals(
-            1,
+        assertTrue(
             catalog
                 .summary()
-                .storesWithSubject(NAME, Term.iri("urn:" + earlier + ":x").namespace()));
+                .subjects(0, NAME)
+                .contains(Term.iri("urn:" + earlier + ":x").namespace()));
       }
     }
     assertSame(Namespaces.ANY, catalog.summary().subjects(0, NAME));
