@@ -90,3 +90,10 @@ takes 150 ns. Comparing IRIs takes about 20 ns, and a case-blind search for plai
 RDF4J alone cannot judge queries from the whole grammar: it differed from both Hindsight and Jena's reference
 engine in 4,582 of 66,699 plain cases. Accepting whichever judge agrees would hide a fault shared with either.
 So each answer must first equal a nested-loop evaluator of the algebra, and the two judges check that evaluator.
+
+## Wide queries
+
+The parser's stack was assumed to bound a query's size. With the deep stack that long updates need, it does not: 16,000
+patterns froze an event loop, because outlining and planning are quadratic or worse and no deadline reaches them. A list of
+600,000 `VALUES` did too, through a set that was copied for each constant. The set is now mutable, a block of hundreds of items costs
+at most 50,000 moves, and `SizeLimit` refuses the rest. A star of 2,000 patterns went from over 10 s to 1.1 s, and one of 4,000 takes 3.5 s.

@@ -70,3 +70,33 @@ cache misses while interning terms. A smaller buffer did not cure it (biomedical
 
 The randomized comparison with a plain set failed at once, losing a few rows in thousands. "No such term in this layer"
 and "any term" are both 0, so asking the delta about a predicate that it lacked matched any predicate on the same hash chain.
+
+## The layout as measured
+
+One thread on a 32-core AMD EPYC virtual machine that was busy with other work; repeats varied by up to 2×.
+Times are for 512 random keys (in the processor's cache) and for 262,144.
+
+| | 14 biomedical sources, 2.9 million edges | Generated, 12 million | Generated, 100 million |
+|---|---|---|---|
+| Bytes per edge, with the dictionary | 9.1 | 12.1 | 12.9 |
+| Build, million edges per CPU second | 1.0 | 0.8 | 0.8 |
+| Link, then merge, the load's segments | one segment | 3.6 s, 14 s | 36 s, 153 s |
+| Open and close a view | 20 ns | 15 ns | |
+| Term to id | 84 / 250 ns | 77 / 750 ns | |
+| Id to term | 38 / 110 ns | 48 / 250 ns | |
+| Probe `s p ?` | 90 / 600 ns | 66 / 890 ns | |
+| Probe `? p o` | 110 / 390 ns | 64 / 930 ns | |
+| Scan, per edge | 16 ns | 18 ns | |
+
+Through the page cache, uncached probes of the 12 million took up to 1.6 times as long as from a copy when all pages fitted,
+and up to 2.5 times when a quarter did.
+
+On the biomedical shard, a million changes of one insert and one delete each ran at 29,000 to 39,000 a second.
+Heap stayed 35 to 50 MB above its start, and the files within 4% of theirs. Cached probes then took 110 to 300 ns
+and scans 60 to 120 ns an edge.
+
+```sh
+mvn -q -pl storage -am test-compile
+java -Xmx3g -XX:+UseSerialGC -cp storage/target/classes:storage/target/test-classes:core/target/classes:HASH4J_JAR \
+  dev.hindsight.storage.StorageMeasurement EMPTY_FOLDER 12000000    # or FILE.nt.gz...
+```

@@ -39,3 +39,15 @@ lets a query start again on another plan.
 Loading Jena on a background thread, to start listening a second sooner, hung gateways that
 restarted under load: a first request and that thread each held one of Jena's class initialisers.
 The fault runs found it. Jena is now loaded before the port opens.
+
+## What a round trip showed
+
+Loading odd files and then loading their export again found what tests of loading alone had not:
+
+- RDF/XML's parser only warns of `xml:lang="en_US"`. The tag was stored, and no backup of it would restore. Refusing
+  the file does nothing for backups already taken, so a restore reads any tag or label.
+- Jena reads `<_:label>` as the blank node with that label, so a file could add to any store's blank nodes.
+- Jena takes `/../` out of absolute IRIs in queries, so a stored one could not be matched or deleted. The W3C test for
+  this had passed only because its data went through Jena too.
+- The JSON-LD library drops a value with a bad tag, keeps the last of two equal keys, and reads plain JSON as an empty graph.
+  Its strict mode also refuses keys that a context maps to null on purpose, so it is used only on a document that gave nothing.
