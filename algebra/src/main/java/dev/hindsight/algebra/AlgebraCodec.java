@@ -30,13 +30,4 @@ public final class AlgebraCodec {
   public static Aggregate readAggregate(Decoder in) {
     return new TreeReader().aggregate(Tree.read(in, 0));
   }
-
-  /** Writes the pattern and the outputs, from which the rest of a shape follows. */
-  public static void writeShape(Encoder out, Shape shape) {
-    TreeWriter.query(shape.root(), shape.outputs()).write(out);
-  }
-
-  public static Shape readShape(Decoder in) {
-    return TreeReader.shape(Tree.read(in, 0));
-  }
 }

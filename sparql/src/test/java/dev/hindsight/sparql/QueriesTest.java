@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Shape;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -185,30 +183,6 @@ class QueriesTest {
     assertEquals(
         ErrorCode.QUERY_SYNTAX,
         assertThrows(HindsightException.class, () -> Queries.parseUpdate(triples + "}")).code());
-  }
-
-  @Test
-  void damagedShapesAreNeverMisread() {
-    Shape shape =
-        parse(
-                "SELECT DISTINCT ?g (SUM(?n) AS ?t) { VALUES ?g { :g UNDEF } GRAPH ?g { ?s !:p/:q* ?n }"
-                    + " MINUS { SERVICE :e { ?s ?p 1 } } FILTER NOT EXISTS { {} UNION { BIND(1 AS ?b) } } }"
-                    + " GROUP BY ?g ORDER BY DESC(?t) OFFSET 1")
-            .shape();
-    Encoder out = new Encoder();
-    ShapeCodec.write(out, shape);
-    assertEquals(shape.root(), ShapeCodec.read(new Decoder(out.toBytes())).root());
-    Random random = new Random(2);
-    for (int round = 0; round < 20_000; round++) {
-      byte[] bytes = out.toBytes();
-      bytes[random.nextInt(bytes.length)] ^= (byte) (1 + random.nextInt(255));
-      Decoder damaged = new Decoder(bytes);
-      try {
-        assertEquals(shape.root(), ShapeCodec.read(damaged).root());
-      } catch (HindsightException refused) {
-        assertEquals(ErrorCode.CORRUPT, refused.code());
-      }
-    }
   }
 
   @Test

@@ -37,8 +37,4 @@ public record NodeConfig(
   public NodeConfig withHttp(String newHttp) {
     return new NodeConfig(name, roles, address, newHttp, zone, peers);
   }
-
-  public NodeConfig withPeers(Map<String, String> newPeers) {
-    return new NodeConfig(name, roles, address, http, zone, newPeers);
-  }
 }

@@ -101,11 +101,6 @@ public final class Outline {
     return items.get(item).operation().blocks().stream().map(Block::id).toList();
   }
 
-  /** The number of the outermost block. */
-  public int rootBlock() {
-    return root.id();
-  }
-
   Block root() {
     return root;
   }

@@ -12,13 +12,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Shapes for people to read: variables as {@code ?v0}, parameters as {@code $1}. */
-public final class ShapeText {
+final class ShapeText {
   private static final int MAX_ROWS_SHOWN = 4;
 
   private ShapeText() {}
 
   /** An indented tree, one operator a line. */
-  public static String render(Shape shape) {
+  static String render(Shape shape) {
     return pattern(shape.root());
   }
 
