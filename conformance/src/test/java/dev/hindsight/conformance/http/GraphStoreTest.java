@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.URI;
+import java.util.List;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,20 @@ class GraphStoreTest extends OnSmallCluster {
     assertHolds("/data?graph=" + client.url() + GRAPH, FIRST);
     assertEquals(200, client.send("PUT", GRAPH, TURTLE, SECOND).status());
     assertHolds(GRAPH, SECOND);
+  }
+
+  @Test
+  void aConditionalOrPartialWriteChangesNothing() {
+    client.send("PUT", GRAPH, TURTLE, FIRST).ok();
+    for (Client odd :
+        List.of(
+            client.with("If-None-Match", "*"),
+            client.with("If-Match", "\"old\""),
+            client.with("Content-Range", "bytes 5-9/10"))) {
+      assertEquals("400 UNSUPPORTED", odd.send("PUT", GRAPH, TURTLE, SECOND).problem());
+      assertEquals("400 UNSUPPORTED", odd.send("DELETE", GRAPH).problem());
+    }
+    assertHolds(GRAPH, FIRST);
   }
 
   @Test

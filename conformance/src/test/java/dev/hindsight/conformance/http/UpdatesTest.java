@@ -190,4 +190,19 @@ class UpdatesTest extends OnSmallCluster {
       }
     }
   }
+
+  @Test
+  void aQuerysDatasetParameterDoesNotLetADeleteMatchEverywhere() {
+    client.update("INSERT DATA { <urn:x> <urn:p> 1 }").ok();
+    assertEquals(
+        "400 BAD_REQUEST",
+        client
+            .send(
+                "POST",
+                "/update?default-graph-uri=urn:other",
+                "application/sparql-update",
+                "DELETE WHERE { ?s ?p ?o }")
+            .problem());
+    assertEquals(1, client.quads().size());
+  }
 }

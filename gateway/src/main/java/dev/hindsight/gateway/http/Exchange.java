@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
@@ -182,6 +183,11 @@ public final class Exchange {
 
   /** The body as it comes, of any length. Reading it waits. */
   public InputStream stream() {
+    if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)
+        && !HttpUtil.isContentLengthSet(request)) {
+      // Netty would take the body to be empty.
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "an HTTP/1.0 body needs Content-Length");
+    }
     response.inviteBody();
     return body;
   }

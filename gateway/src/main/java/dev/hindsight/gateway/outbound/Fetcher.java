@@ -23,6 +23,9 @@ public final class Fetcher {
   private static final int CANCEL_CHECK_MILLIS = 100;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
 
+  /** Virtuoso gives these, with the status 200, when it stops at its limit of rows or of time. */
+  private static final Set<String> PARTIAL = Set.of("X-SPARQL-MaxRows", "X-SQL-State");
+
   /** Made on first use, since most gateways never fetch anything. It follows no redirect. */
   private static final class Client {
     static final HttpClient SHARED =
@@ -57,6 +60,9 @@ public final class Fetcher {
       HttpResponse<byte[]> response = send(request.build(), deadline);
       Optional<String> location = response.headers().firstValue("Location");
       if (response.statusCode() == 200) {
+        if (PARTIAL.stream().anyMatch(name -> response.headers().firstValue(name).isPresent())) {
+          throw failed(address, "it cut its answer short at its own limit");
+        }
         String type = response.headers().firstValue("Content-Type").orElse("");
         return new Fetched(target, type.split(";", -1)[0].strip(), response.body());
       }

@@ -137,6 +137,7 @@ final class GraphRoutes {
 
   private static void delete(Call call) {
     Exchange exchange = call.exchange();
+    refuseConditions(exchange);
     call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
     Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
     Term graph = requiredGraph(call);
@@ -166,7 +167,18 @@ final class GraphRoutes {
     exchange.response().json(status, Upload.run(call, commits, graph, replacing, base));
   }
 
+  /** Ignoring one would replace a graph that the client meant to keep, or with part of a file. */
+  private static void refuseConditions(Exchange exchange) {
+    for (String name : List.of("If-Match", "If-None-Match", "Content-Range")) {
+      if (exchange.header(name) != null) {
+        throw new HindsightException(
+            ErrorCode.UNSUPPORTED, "a write cannot have the header " + name);
+      }
+    }
+  }
+
   private static Commits beginUpload(Call call) {
+    refuseConditions(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
     call.enter(Admission.Kind.LOAD, description(call), Upload.USUAL_TIMEOUT_MILLIS);
     call.renewCatalog();

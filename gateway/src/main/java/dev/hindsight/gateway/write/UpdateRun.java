@@ -179,6 +179,12 @@ final class UpdateRun {
   }
 
   private Dataset datasetOf(UpdateModify modify) {
+    if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
+      // Ignoring them would let a DELETE that was meant for one graph match in all.
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "an update's dataset is given by using-graph-uri and using-named-graph-uri");
+    }
     Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
     boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
     if (given != null && (using || modify.getWithIRI() != null)) {
@@ -301,7 +307,11 @@ final class UpdateRun {
     } catch (HindsightException failure) {
       // SILENT excuses the document, not the gateway's own limits.
       if (load.isSilent()
-          && Set.of(ErrorCode.ADDRESS_NOT_ALLOWED, ErrorCode.SERVICE_FAILED, ErrorCode.BAD_DATA)
+          && Set.of(
+                  ErrorCode.ADDRESS_NOT_ALLOWED,
+                  ErrorCode.SERVICE_FAILED,
+                  ErrorCode.BAD_DATA,
+                  ErrorCode.UNSUPPORTED_MEDIA_TYPE)
               .contains(failure.code())) {
         return;
       }

@@ -340,4 +340,12 @@ class HttpServerTest {
       assertEquals(2 * part.length, server.send(refusing).body().length);
     }
   }
+
+  @Test
+  void aBodyWithNoLengthIsNotReadAsEmpty() throws IOException {
+    try (TestServer server =
+        new TestServer(exchange -> exchange.response().json(200, exchange.stream() != null))) {
+      assertTrue(server.talk("PUT / HTTP/1.0\r\n\r\n").contains("needs Content-Length"));
+    }
+  }
 }

@@ -71,4 +71,20 @@ class FetcherTest {
       assertFalse(asked.contains("/closed"));
     }
   }
+
+  @Test
+  void anAnswerThatSaysItIsPartialIsAFailure() {
+    try (TestServer server =
+        new TestServer(
+            exchange ->
+                exchange.response().header("X-SPARQL-MaxRows", 10_000).json(200, List.of()))) {
+      Fetcher fetcher = new Fetcher(new AllowedAddresses(List.of(server.url())));
+      assertEquals(
+          ErrorCode.SERVICE_FAILED,
+          assertThrows(
+                  HindsightException.class,
+                  () -> fetcher.fetch(server.url(), "*/*", null, Deadline.afterMillis(60_000)))
+              .code());
+    }
+  }
 }
