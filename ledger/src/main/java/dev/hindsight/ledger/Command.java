@@ -45,8 +45,8 @@ public sealed interface Command {
   }
 
   /**
-   * A commit as versions before the limit on the catalog's bytes sent and logged it. It is exempt,
-   * or replaying their log could refuse what they acknowledged.
+   * A commit as versions before the limit on the catalog's bytes logged it. It is exempt, or
+   * replaying their log could refuse what they acknowledged.
    */
   record EarlierCommit(Commit commit) implements Command {}
 

@@ -297,7 +297,9 @@ final class Courier {
     repeatOverdue();
     doubtRoute();
     ticking = false;
-    if (commands > 0 || (search.ticksSpent() > 0 && ticks < watchedUntilTick)) {
+    if (commands > 0
+        || (search.isUnderWay()
+            && (search.ticksSpent() < OVERDUE_TICKS || ticks < watchedUntilTick))) {
       keepTicking();
     } else {
       search.end();

@@ -103,7 +103,8 @@ final class RaftReceiver implements AutoCloseable {
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     long lowest = lowestLeaderTerm();
-    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+    if (request.getSnapshotChunk().getRequestIndex() == 0
+        && request.getLeaderTerm() >= Math.max(lowest, status.get().term())) {
       folder.dropTransfers();
     }
     return request.getLeaderTerm() >= lowest

@@ -66,6 +66,10 @@ final class RouteSearch {
     ticksSpent = 0;
   }
 
+  boolean isUnderWay() {
+    return searching;
+  }
+
   long ticksSpent() {
     return ticksSpent;
   }

@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -114,6 +115,19 @@ final class CourierTest {
 
     traffic.assertAllAnsweredWithin(400);
     assertTrue(traffic.world.messagesTo.get("r0") > 100);
+  }
+
+  @Test
+  void aNodeThatSeldomWritesReturnsToItsRelayToo() {
+    Traffic traffic = new Traffic(1, 1, 1);
+    traffic.world.pause("r0", 1_000);
+    for (int second = 0; second < 10; second++) {
+      traffic.world.messagesTo.clear();
+      traffic.run(1, 1);
+      traffic.world.run(1_000);
+    }
+
+    assertEquals(Map.of("r0", 1, "l0", 1), traffic.world.messagesTo);
   }
 
   @Test
