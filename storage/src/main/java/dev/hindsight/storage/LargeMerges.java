@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Makes the large merges of all shards in a process take turns, because each needs tables for all
@@ -13,8 +15,12 @@ final class LargeMerges {
   static final int LEAST_TERMS = 1 << 18;
 
   /** One for each 2 GiB of the heap limit, and at least one. */
-  static final Semaphore TURNS =
-      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() >> 31), true);
+  private static final int AT_ONCE = (int) Math.max(1, Runtime.getRuntime().maxMemory() >> 31);
+
+  static final Semaphore TURNS = new Semaphore(AT_ONCE, true);
+
+  /** A smaller load's tables are no danger, and it may be an update that a client waits for. */
+  private static final long LEAST_HELD_LOAD_BYTES = 1 << 20;
 
   private static final long CHECK_MILLIS = 250;
 
@@ -31,6 +37,25 @@ final class LargeMerges {
       end = end.subList(1, end.size());
     }
     return end;
+  }
+
+  /**
+   * Holds a large load back while tables take too much memory and a merge is at work, which will
+   * free some. Otherwise loads that come faster than they are merged would fill the machine.
+   *
+   * @param checkCancelled throws to end the wait
+   */
+  static void awaitRoomFor(Change load, Runnable checkCancelled) throws IOException {
+    long bytes =
+        Stream.concat(load.subtractedSegments().stream(), load.addedSegments().stream())
+            .mapToLong(file -> file.toFile().length())
+            .sum();
+    while (bytes >= LEAST_HELD_LOAD_BYTES
+        && (TURNS.availablePermits() < AT_ONCE || TURNS.hasQueuedThreads())
+        && SegmentMemory.hasTooManyTables()) {
+      checkCancelled.run();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
+    }
   }
 
   /**

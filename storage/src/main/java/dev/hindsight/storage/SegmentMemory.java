@@ -26,6 +26,7 @@ final class SegmentMemory {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final AtomicLong COPIED_BYTES = new AtomicLong();
   private static final AtomicLong HELD_BYTES = new AtomicLong();
+  private static final AtomicLong TABLE_BYTES = new AtomicLong();
   private static final PageCache PAGES =
       new PageCache(
           NativeMemory.allocate(Math.max(HEAP_BYTES, budget()), Arena.global()),
@@ -46,7 +47,7 @@ final class SegmentMemory {
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
       if (reserve(bytes)) {
         opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
-      } else if (Long.getLong(BUDGET_MIB) == null) {
+      } else if (mayUseSpareMemory()) {
         opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);
       }
       opened = opened != null ? opened : new PagedFile(path, channel, checksum, PAGES);
@@ -73,6 +74,21 @@ final class SegmentMemory {
     HELD_BYTES.addAndGet(bytes);
     PAGES.shrinkTo(roomForPages());
     return memory.reinterpret(arena, _ -> HELD_BYTES.addAndGet(-bytes));
+  }
+
+  static MemorySegment allocateTable(long bytes, Arena arena) {
+    MemorySegment memory = allocate(bytes, arena);
+    TABLE_BYTES.addAndGet(bytes);
+    return memory.reinterpret(arena, _ -> TABLE_BYTES.addAndGet(-bytes));
+  }
+
+  /** Whether tables alone take more than the budget, on a machine with no memory to spare. */
+  static boolean hasTooManyTables() throws IOException {
+    return TABLE_BYTES.get() > budget() && !(mayUseSpareMemory() && SpareMemory.has(0));
+  }
+
+  private static boolean mayUseSpareMemory() {
+    return Long.getLong(BUDGET_MIB) == null;
   }
 
   private static long headroom() {

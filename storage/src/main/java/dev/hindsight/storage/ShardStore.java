@@ -107,6 +107,9 @@ public final class ShardStore implements AutoCloseable {
   public void prepare(Change change) {
     maintenance.checkInService();
     try {
+      if (!loads.isPrepared(change)) {
+        LargeMerges.awaitRoomFor(change, maintenance::checkInService);
+      }
       loads.prepare(change);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

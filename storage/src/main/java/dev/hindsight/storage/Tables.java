@@ -47,8 +47,8 @@ final class Tables implements AutoCloseable {
     if (arena == null) {
       arena = Arena.ofShared();
     }
-    return new Ints(
-        length, null, SegmentMemory.allocate((long) Integer.BYTES * length, arena).fill((byte) 0));
+    MemorySegment memory = SegmentMemory.allocateTable((long) Integer.BYTES * length, arena);
+    return new Ints(length, null, memory.fill((byte) 0));
   }
 
   @Override

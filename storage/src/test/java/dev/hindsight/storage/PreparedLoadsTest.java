@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -158,6 +159,36 @@ class PreparedLoadsTest {
     }
     assertEquals(2, Quads.files(folder).size());
     assertEquals(turns, LargeMerges.TURNS.availablePermits());
+  }
+
+  @Test
+  @Timeout(60)
+  void aLargeLoadWaitsForAMergeWhileTablesTakeTooMuchMemory() throws InterruptedException {
+    List<Quad> quads =
+        IntStream.range(0, 200_000).mapToObj(PreparedLoadsTest::withOwnTerm).toList();
+    Change large =
+        Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files());
+    Change small = Quads.loading(scratch, Quads.range(0, 5));
+    try (ShardStore store = ShardStore.open(scratch.resolve("shard"));
+        Arena arena = Arena.ofConfined()) {
+      System.setProperty(SegmentMemory.BUDGET_MIB, "64");
+      SegmentMemory.allocateTable(65 << 20, arena);
+      LargeMerges.TURNS.acquire();
+      Thread loader = Thread.ofPlatform().start(() -> store.prepare(large));
+      try {
+        while (loader.isAlive() && loader.getState() != Thread.State.TIMED_WAITING) {
+          Thread.onSpinWait();
+        }
+        store.prepare(small);
+        assertFalse(store.isPrepared(large));
+      } finally {
+        LargeMerges.TURNS.release();
+      }
+      loader.join();
+      assertTrue(store.isPrepared(large));
+    } finally {
+      System.clearProperty(SegmentMemory.BUDGET_MIB);
+    }
   }
 
   private static Quad withOwnTerm(int number) {
