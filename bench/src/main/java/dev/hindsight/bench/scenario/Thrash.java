@@ -1,5 +1,7 @@
 package dev.hindsight.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Chart;
@@ -11,11 +13,15 @@ import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Every replica of a mirrored store pauses for 2 s, once and then every 10 s. Later the store turns
@@ -102,22 +108,62 @@ public final class Thrash {
    */
   private static void judgePlans(List<Counters> bySecond, Targets targets) {
     int calmEnd = PAUSES.getFirst();
-    Counters calm = bySecond.get(calmEnd).since(bySecond.getFirst());
+
     Counters rest = bySecond.getLast().since(bySecond.get(calmEnd));
     double lost = rest.of("leases_revoked") + rest.of("leases_lapsed");
     targets.judge(lost == 0, "%.0f plans lost their lease from the first pause on".formatted(lost));
-    for (String change : List.of("plans_adopted", "queries_replanned")) {
-      double usual = calm.of(change) * (END - calmEnd) / calmEnd;
-      targets.judge(
-          rest.of(change) <= usual + 2 * Math.sqrt(usual + 1),
-          "%s: %.0f in the %d s before the first pause, %.0f in the %d s from it on"
-              .formatted(
-                  change.replace('_', ' '),
-                  calm.of(change),
-                  calmEnd,
-                  rest.of(change),
-                  END - calmEnd));
-    }
+    judgeNoRise(
+        bySecond, "plans_adopted", second -> second >= calmEnd, "from the first pause on", targets);
+    // A run is planned again at once or not at all, so the time between pauses shows the usual rate
+    // too.
+    judgeNoRise(
+        bySecond, "queries_replanned", Thrash::isTroubled, "of pauses and slowness", targets);
+    // A rise that outlasts the pauses would lift that rate, and shows only against the first
+    // seconds.
+    double before = bySecond.get(calmEnd).since(bySecond.getFirst()).of("queries_replanned");
+    double after = rest.of("queries_replanned");
+    double share = (double) (END - calmEnd) / END;
+    double expected = (before + after) * share;
+    targets.judge(
+        after <= expected + 2 * Math.sqrt(expected * (1 - share)),
+        "queries replanned: %.0f in the %d s before the first pause, %.0f in the %d s from it on"
+            .formatted(before, calmEnd, after, END - calmEnd));
+  }
+
+  private static boolean isTroubled(int second) {
+    return second >= SLOW_FROM
+        || PAUSES.stream()
+            .anyMatch(start -> second >= start && second < start + PAUSE_SECONDS + NORMAL_SECONDS);
+  }
+
+  private static void judgeNoRise(
+      List<Counters> bySecond,
+      String counter,
+      IntPredicate isSuspect,
+      String when,
+      Targets targets) {
+    Map<Boolean, DoubleSummaryStatistics> counts =
+        IntStream.range(0, bySecond.size() - 1)
+            .boxed()
+            .collect(
+                Collectors.partitioningBy(
+                    isSuspect::test,
+                    Collectors.summarizingDouble(
+                        second ->
+                            bySecond.get(second + 1).since(bySecond.get(second)).of(counter))));
+    DoubleSummaryStatistics calm = requireNonNull(counts.get(false));
+    DoubleSummaryStatistics suspect = requireNonNull(counts.get(true));
+    double usual = calm.getAverage() * (double) suspect.getCount();
+    targets.judge(
+        suspect.getSum() <= usual + 2 * Math.sqrt(usual + 1),
+        "%s: %.0f in %d calm seconds, %.0f in the %d s %s"
+            .formatted(
+                counter.replace('_', ' '),
+                calm.getSum(),
+                calm.getCount(),
+                suspect.getSum(),
+                suspect.getCount(),
+                when));
   }
 
   private static void judgePauses(Report report, Targets targets) {
