@@ -1,11 +1,16 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -38,6 +43,9 @@ final class PreparedLoads {
   private final Timeline timeline;
   private final Map<Key, Load> loads = new ConcurrentHashMap<>();
 
+  /** The load that each thread waits for, until some thread has prepared it. */
+  private final Map<Thread, Key> waiting = new ConcurrentHashMap<>();
+
   PreparedLoads(Path directory, Timeline timeline) {
     this.directory = directory;
     this.timeline = timeline;
@@ -52,10 +60,31 @@ final class PreparedLoads {
     if (isPrepared(change)) {
       return;
     }
-    synchronized (timeline.renumbering) {
-      if (!isPrepared(change)) {
-        loads.put(new Key(change), admit(change));
+    Key key = new Key(change);
+    waiting.put(Thread.currentThread(), key);
+    try {
+      synchronized (timeline.renumbering) {
+        if (waiting.containsKey(Thread.currentThread()) && !isPrepared(change)) {
+          admitWithOthers(key);
+        }
       }
+    } finally {
+      waiting.remove(Thread.currentThread());
+    }
+  }
+
+  /** Linking reads every unmerged dictionary, so all loads that wait for it share one pass. */
+  private void admitWithOthers(Key own) throws IOException {
+    Set<Key> keys = new LinkedHashSet<>(List.of(own));
+    waiting.values().stream().filter(other -> !loads.containsKey(other)).forEach(keys::add);
+    try {
+      admit(keys);
+    } catch (IOException | HindsightException failure) {
+      if (keys.size() == 1) {
+        throw failure;
+      }
+      // The fault may be another load's, whose own thread will meet it again.
+      admit(Set.of(own));
     }
   }
 
@@ -69,21 +98,30 @@ final class PreparedLoads {
     return load;
   }
 
-  private Load admit(Change change) throws IOException {
-    Load load = new Load(new ArrayList<>(), new ArrayList<>());
+  private void admit(Set<Key> keys) throws IOException {
+    Map<Key, Load> opened = new LinkedHashMap<>();
     List<Path> links = new ArrayList<>();
     try {
-      adopt(change.subtractedSegments(), true, load.subtracted, links);
-      adopt(change.addedSegments(), false, load.added, links);
-      Renumbering.admitting(timeline, load.segments()).publish();
+      for (Key key : keys) {
+        Load load = new Load(new ArrayList<>(), new ArrayList<>());
+        opened.put(key, load);
+        adopt(key.subtracted, true, load.subtracted, links);
+        adopt(key.added, false, load.added, links);
+      }
+      Renumbering.admitting(timeline, segmentsOf(opened.values())).publish();
       links.clear();
-      return load;
+      loads.putAll(opened);
+      waiting.values().removeAll(keys);
     } finally {
-      load.segments().forEach(Segment::release);
+      segmentsOf(opened.values()).forEach(Segment::release);
       for (Path link : links) {
         Files.deleteIfExists(link);
       }
     }
+  }
+
+  private static List<Segment> segmentsOf(Collection<Load> loads) {
+    return loads.stream().flatMap(load -> load.segments().stream()).toList();
   }
 
   private void adopt(List<Path> files, boolean negated, List<Segment> opened, List<Path> links)
@@ -93,7 +131,7 @@ final class PreparedLoads {
         throw StoredFile.damaged(file, "it is missing");
       }
       links.add(Files.createLink(Segment.newPath(directory), file));
-      opened.add(Segment.open(links.getLast(), negated));
+      opened.add(Segment.openLoaded(links.getLast(), negated));
     }
   }
 

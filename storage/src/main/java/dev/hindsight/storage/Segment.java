@@ -74,8 +74,17 @@ final class Segment implements Layer {
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
   static Segment open(Path path, boolean negated) throws IOException {
+    return open(path, negated, true);
+  }
+
+  /** The same for a load's segment. It leaves spare memory to the merge that will replace it. */
+  static Segment openLoaded(Path path, boolean negated) throws IOException {
+    return open(path, negated, false);
+  }
+
+  private static Segment open(Path path, boolean negated, boolean lasting) throws IOException {
     int checksum = StoredFile.check(path, MARKER);
-    SegmentBytes file = SegmentMemory.open(path, checksum);
+    SegmentBytes file = SegmentMemory.open(path, checksum, lasting);
     try {
       return new Segment(path, negated, checksum, file);
     } catch (IOException | RuntimeException failure) {

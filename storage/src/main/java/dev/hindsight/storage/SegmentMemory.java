@@ -38,8 +38,12 @@ final class SegmentMemory {
     return Long.getLong(BUDGET_MIB, (HEAP_BYTES / 2) >> 20) << 20;
   }
 
-  /** Makes durable, and opens, a file that was found to have this checksum. */
-  static SegmentBytes open(Path path, int checksum) throws IOException {
+  /**
+   * Makes durable, and opens, a file that was found to have this checksum.
+   *
+   * @param lasting whether it is worth spare memory, which cannot be taken back
+   */
+  static SegmentBytes open(Path path, int checksum, boolean lasting) throws IOException {
     FileChannel channel = FileChannel.open(path);
     SegmentBytes opened = null;
     try {
@@ -47,7 +51,7 @@ final class SegmentMemory {
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
       if (reserve(bytes)) {
         opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
-      } else if (mayUseSpareMemory()) {
+      } else if (lasting && mayUseSpareMemory()) {
         opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);
       }
       opened = opened != null ? opened : new PagedFile(path, channel, checksum, PAGES);

@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -15,11 +16,16 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparedLoadsTest {
   @TempDir Path scratch;
@@ -65,6 +71,46 @@ class PreparedLoadsTest {
       assertEquals(1, segmentsIn(folder));
       assertEquals(new HashSet<>(Quads.range(0, 21_000)), Quads.all(store, 2));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void loadsThatWaitAreLinkedTogetherUnlessOneIsDamaged(boolean damaged) throws Exception {
+    Path folder = Files.createDirectory(scratch.resolve("shard"));
+    Timeline timeline = new Timeline(0, List.of());
+    PreparedLoads loads = new PreparedLoads(folder, timeline);
+    Change own = Quads.loading(scratch, Quads.range(0, 100));
+    Change other = Quads.loading(scratch, Quads.range(50, 150));
+    if (damaged) {
+      Files.write(other.addedSegments().getFirst(), new byte[100]);
+    }
+    FutureTask<PreparedLoads.Load> taken = new FutureTask<>(() -> loads.take(other));
+    synchronized (timeline.renumbering) {
+      Thread waiter = Thread.ofPlatform().start(taken);
+      while (Stream.of(waiter.getStackTrace()).limit(1).noneMatch(PreparedLoadsTest::isPreparing)
+          || waiter.getState() != Thread.State.BLOCKED) {
+        Thread.onSpinWait();
+      }
+      timeline.apply(1, own, loads.take(own));
+      assertEquals(!damaged, loads.isPrepared(other));
+    }
+    if (damaged) {
+      assertThrows(ExecutionException.class, taken::get);
+    } else {
+      timeline.apply(2, other, taken.get());
+    }
+    try (ShardView view = timeline.hold(2).view(2)) {
+      assertEquals(new HashSet<>(Quads.range(0, damaged ? 100 : 150)), Quads.all(view));
+    }
+    assertEquals(
+        own.addedSegments().size() + (damaged ? 0 : other.addedSegments().size()),
+        segmentsIn(folder));
+    timeline.close();
+  }
+
+  private static boolean isPreparing(StackTraceElement frame) {
+    return frame.getMethodName().equals("prepare");
   }
 
   private static long segmentsIn(Path folder) throws IOException {
