@@ -86,9 +86,9 @@ final class SegmentMemory {
     return memory.reinterpret(arena, _ -> TABLE_BYTES.addAndGet(-bytes));
   }
 
-  /** Whether tables alone take more than the budget, on a machine with no memory to spare. */
+  /** Whether tables take over half as much as the budget, on a machine with no memory to spare. */
   static boolean hasTooManyTables() throws IOException {
-    return TABLE_BYTES.get() > budget() && !(mayUseSpareMemory() && SpareMemory.has(0));
+    return TABLE_BYTES.get() > budget() / 2 && !(mayUseSpareMemory() && SpareMemory.has(0));
   }
 
   private static boolean mayUseSpareMemory() {
