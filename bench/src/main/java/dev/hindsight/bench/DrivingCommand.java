@@ -57,7 +57,7 @@ abstract class DrivingCommand implements Callable<Integer> {
 
   @Option(
       names = "--threads",
-      description = "The driver's event loops. Default: one for each 8 cores.")
+      description = "The driver's event loops. Default: one for each 8 cores; in a surge, 4.")
   int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
 
   @Option(names = "--get", description = "Send queries with GET instead of as posted forms.")

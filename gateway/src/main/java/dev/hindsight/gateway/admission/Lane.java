@@ -50,8 +50,16 @@ public final class Lane {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int LEAST_ROOM = 8;
-  private static final int REFUSALS_PER_SERVED = 10;
-  private static final double LEAST_REFUSALS_PER_NANO = 10_000 / 1e9;
+  private static final int REFUSALS_PER_SERVED = 7;
+  private static final double LEAST_REFUSALS_PER_NANO = 5_000 / 1e9;
+
+  /**
+   * Refusals may run ahead of their rate by this much, so that a dip in the pace holds none back.
+   */
+  private static final long REFUSAL_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
+  private static final int FLOOD_PER_SERVED = 3;
 
   /**
    * Until it has finished so many, a loop is slow only because its code is not yet compiled. Its
@@ -120,8 +128,17 @@ public final class Lane {
     /** Whether it is running, and slow because its own event loop is behind. */
     public boolean isHeldUp() {
       synchronized (Lane.this) {
-        return state != State.WAITING && width.holdsUp(sinceNanos, behindBefore, clock.nanos());
+        long now = clock.nanos();
+        return state != State.WAITING
+            && width.holdsUp(sinceNanos, behindBefore, isFlooded(now), now);
       }
+    }
+
+    /**
+     * Whether its lane sheds. Requests pass through such lanes in one order, and before any other.
+     */
+    public boolean sheds() {
+      return size.sheds();
     }
 
     /** Gives up the place, whether running or waiting. */
@@ -186,7 +203,7 @@ public final class Lane {
     }
     double patienceNanos = size.waitShare() * (double) leftNanos;
     ticket.promised =
-        ageNanos > MOST_WAIT_NANOS ? waiting < size.room() : canPromise(patienceNanos);
+        ageNanos > MOST_WAIT_NANOS ? waiting < size.room() : canPromise(patienceNanos, now);
     if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
       throw shed(now);
     }
@@ -205,12 +222,10 @@ public final class Lane {
    * read.
    */
   public synchronized void screen(Object client) {
-    if (waiting > 0 && !canPromise(Double.POSITIVE_INFINITY)) {
-      long now = clock.nanos();
-      if (!hasRoom(client, now)) {
-        demand.countOne(now);
-        throw shed(now);
-      }
+    long now = clock.nanos();
+    if (waiting > 0 && !canPromise(Double.POSITIVE_INFINITY, now) && !hasRoom(client, now)) {
+      demand.countOne(now);
+      throw shed(now);
     }
   }
 
@@ -233,7 +248,7 @@ public final class Lane {
    */
   public synchronized long spaceRefusal() {
     long now = clock.nanos();
-    long earliest = now - TARGET_DELAY_NANOS;
+    long earliest = now - REFUSAL_CREDIT_NANOS;
     long due = refusalsFreeNanos - earliest > 0 ? refusalsFreeNanos : earliest;
     if (due - now < MOST_WAIT_NANOS) {
       refusalsFreeNanos =
@@ -244,13 +259,23 @@ public final class Lane {
     return Math.max(0, due - now);
   }
 
-  private boolean canPromise(double patienceNanos) {
+  /**
+   * The lane then holds as few as it can, which leaves clients' connections free to be refused on.
+   */
+  private boolean isFlooded(long now) {
+    return now - sheddingUntilNanos < 0
+        && pace.total() > COLD_REQUESTS
+        && demand.perNano() > FLOOD_PER_SERVED * pace.perNano();
+  }
+
+  private boolean canPromise(double patienceNanos, long now) {
     double nanos =
         pace.total() < COLD_REQUESTS
             ? patienceNanos
             : Math.min(patienceNanos, (double) PROMISED_NANOS);
-    return running.size() + waiting
-        < Math.min(size.width(), Math.max(LEAST_PER_NANO, pace.perNano()) * nanos);
+    return !isFlooded(now)
+        && running.size() + waiting
+            < Math.min(size.width(), Math.max(LEAST_PER_NANO, pace.perNano()) * nanos);
   }
 
   /** Whether the next to start has waited for no longer than this. */

@@ -14,7 +14,10 @@ final class Width {
   /** A timer that is later than this shows that the loop is behind. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  /** A wide lane sends fuller packets, so only requests slower than this narrow it. */
+  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private static final long FLOODED_BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final int most;
   private int current;
@@ -56,9 +59,10 @@ final class Width {
    *
    * @param behindBefore {@link #behindNanos} as it started
    */
-  boolean holdsUp(long startNanos, long behindBefore, long now) {
+  boolean holdsUp(long startNanos, long behindBefore, boolean flooded, long now) {
     long ranNanos = now - startNanos;
-    return ranNanos > BRISK_NANOS && behindNanos(now) - behindBefore > ranNanos / 4;
+    return ranNanos > (flooded ? FLOODED_BRISK_NANOS : BRISK_NANOS)
+        && behindNanos(now) - behindBefore > ranNanos / 4;
   }
 
   void finished(boolean heldUp) {

@@ -41,9 +41,6 @@ public final class Call implements AutoCloseable {
 
   private static final int LISTED_CHARACTERS = 2000;
 
-  /** A connection that ignores Retry-After is refused no more often than this. */
-  private static final long BETWEEN_REFUSALS_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
-
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
 
@@ -187,9 +184,8 @@ public final class Call implements AutoCloseable {
   }
 
   private HindsightException heldBack(HindsightException refusal, Lane lane) {
-    long sinceNanos = exchange.nanosSinceRefusal();
-    if (sinceNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long holdNanos = Math.max(BETWEEN_REFUSALS_NANOS - sinceNanos, lane.spaceRefusal());
+    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+      long holdNanos = lane.spaceRefusal();
       if (holdNanos > 0) {
         Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
       }
@@ -249,13 +245,14 @@ public final class Call implements AutoCloseable {
 
   /**
    * Takes a place in another lane, and says whether it had to wait. A request that is too old to be
-   * refused keeps its last place too, so that newer ones are refused in its stead.
+   * refused keeps its place in a lane that sheds, so that newer ones are refused in its stead.
+   * Keeping any other could deadlock.
    */
   public boolean moveTo(Lane lane) {
     light = false;
     Lane.Ticket last = requireNonNull(ticket);
     long ageNanos = ageNanos();
-    if (ageNanos > Lane.MOST_WAIT_NANOS) {
+    if (ageNanos > Lane.MOST_WAIT_NANOS && last.sheds()) {
       kept.add(last);
     } else {
       last.moveOn();

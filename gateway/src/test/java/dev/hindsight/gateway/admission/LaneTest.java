@@ -296,6 +296,20 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void aFloodedLoopHoldsFewConnections() {
+    costNanos = SECOND / 1200;
+    lateNanos = 10 * MILLI;
+    offer("a", 1000.0 / CAPACITY, 0, 6);
+    offer("a", 7000.0 / CAPACITY, 6, 9);
+    int[] held = {0};
+    after(8 * SECOND, () -> held[0] = lane.running() + lane.waiting());
+    run();
+
+    assertTrue(held[0] < 80, held[0] + " at once");
+    assertTrue(latencies("a", 7, 8).getCount() > 0.95 * 1200);
+  }
+
+  @Test
   void aBurstOutOfSilenceIsServed() {
     offer("a", 0.2, 0, 2);
     after(4 * SECOND, () -> IntStream.range(0, 1000).forEach(_ -> arrive("a")));

@@ -155,6 +155,20 @@ class CallTest {
     assertEquals("1", ask(_ -> lane(Admission.Kind.LIGHT).running()));
   }
 
+  @Test
+  void anOldRequestWaitsForNoNarrowLaneWhileItHoldsAnother() throws Exception {
+    predictedMicros = 2 * Admission.HEAVY_MICROS;
+
+    assertEquals(
+        "0",
+        ask(
+            call -> {
+              admit(call);
+              placesKeptAfter(Lane.MOST_WAIT_NANOS, call);
+              return lane(Admission.Kind.HEAVY).running();
+            }));
+  }
+
   private int placesKeptAfter(long nanos, Call call) {
     Fiber.sleepNanos(nanos);
     call.moveTo(admission.contended(0));
