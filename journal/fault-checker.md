@@ -118,9 +118,10 @@ jumps on it did nothing. All three are closed.
 
 Repeats on aba35cc kept the nodes' old options. Those on 73e8ace did not.
 
-## The last check
+## The first two hours
 
-[The manual](../docs/promises.md#results) has the totals. Every run had `--duration 8m --loop-disks --faketime`.
+Fifteen seeds on 73e8ace, 2ceee23 and 48dd9d5 gave 1,098,524 exact answers and lost none of 221,644 writes, but eight broke
+another promise. Every run had `--duration 8m --loop-disks --faketime`.
 
 | Seeds | Faults | Cluster | Failed checks |
 |---|---|---|---|
@@ -137,6 +138,27 @@ That repeat of 2042 also gave 209 wrong scans and 25 wrong backups, all from one
 a gateway's scratch file for a running load. Those files had no checksum, so the damage went into a segment under a new one. Such
 a file lives for about a second, and the first run of the same seed had missed it. So a clean run says little about short-lived files.
 Each block's checksum now stays in memory (cf5f690), and a test flips every bit of such a file.
+
+## What the checker could not see
+
+Listing the manual's guarantees afresh showed five holes.
+
+| Hole | Closed by | It showed |
+|---|---|---|
+| One flip at a random moment seldom meets a short-lived file: 21 episodes of `rot` (seed 3001) hit no file of a gateway's. | `decay` looks every 3 ms, and hits each kind every few seconds, also open files with no name. | No wrong data. A load segment damaged on the gateway stalled its load for 10 s, and the error blamed a sound store. |
+| No answer was long enough for a gateway's notes to reach a file. | `mid-answer` | Answers with damaged notes were broken off; the others went on from another copy. |
+| A write could fail with no fault at all, and a gateway could refuse every query. | Writable, and a limit on the time between answers | In five recorded histories 14 to 85 conditional updates had run into their deadline on a cold cluster. In seed 3002 that went on for 33 s, 24 s longer than for queries. |
+| No client hung up during a load. | `hang-up` | Nothing |
+| No changing data could be joined on a mirror's nodes, and no query had `EXISTS`. | `mirrored-join` | Nothing |
+
+New traffic comes only with the new kinds, so older seeds keep their workload.
+
+The first long answer was the product of two lists of 450 values. It tested nothing, because the planner fetched both lists and
+multiplied them at the gateway. That showed only because the fault logs which files it hit.
+
+Two bugs were planted in 80031e9, for paths that were new. A join on a mirror that does not wait for the second shard's last commit
+spoiled 12 answers in two episodes of `mirrored-join`, and no other shape noticed. A head start that is kept without
+being validated spoiled 134 answers in 25 s.
 
 ## Failures with relays
 
