@@ -7,7 +7,7 @@ first queue fails the goodput target instead: at 30,000 queries a second, a 50 m
 queries, and only one in a thousand may fail. So it has to tell a burst from a surge. An event loop
 also hides its queue: when it is behind, requests wait in socket buffers, where nothing times them.
 
-## The design
+## The first design
 
 Each loop runs at most 96 light queries at once. That bounds one turn of the loop, so sockets are
 read promptly and the excess lands in a queue that can be seen. If that queue has not been empty for
@@ -87,8 +87,8 @@ causes were found. None of the cures has been run at that size.
 A turn of the loop is now about 4 ms of fibers, and those that wake later queue where a timer can see them. So a
 refusal's delay no longer depends on a lane's width.
 
-The rest of this page was measured with `bench surge` and `bench run`, as in
-[operations](../docs/operations.md#under-overload), one run each.
+The next three sections were measured with `bench surge` and `bench run`, one run each: 3 million edges, one gateway, and 8 or 11 processes
+on four cores of a busy machine, with the driver on a fifth. There, commit 7cc3ac5 served 89% and 74% of its peak at twice the peak, and 87% and 32% at five times.
 
 ## The onset
 
@@ -110,15 +110,15 @@ outnumber answers ten to one.
 
 That is enough for 425 clients on four cores, and not for 3,000. It may also do harm. An open-loop client that has run out of
 connections reuses each at once, and is then held like a retrying one: 1,600 free connections carry about 60,000 refusals a
-second, and five times the peak on 32 cores needs 80,000. That run did collapse. It should be repeated without the hold, and with more
-connections and driver threads.
+second, and five times the peak on 32 cores needs 80,000. That run did collapse. The fixed hold is [gone](#surges-on-32-cores).
 
 ## One overloaded store
 
 Its queries used to fill the lane, and then everyone was refused. Refusing in the replica would not help when it is
 paused, and refusing in the router would lose the fairness between clients. Instead a query that meets a shard whose
 replies have all been late for 100 ms moves to a lane for that store. Late is relative to the other shards, so a
-cluster that is overloaded everywhere still sheds at the door, where it is cheapest.
+cluster that is overloaded everywhere still sheds at the door, where it is cheapest. With every copy of one store stopped for 98 ms in each 100, and
+then for 3 s, 22% of queries were refused. The most common shapes that do not need that store had no refusal, and a p99 of 65 to 113 ms.
 
 ## Late refusals after a start
 
@@ -132,10 +132,60 @@ Fault seed 1004 for 15 s, four nodes on four cores of a busy machine, one run ea
 from 3.1 to 1.3 s, and the slowest scan from 10.0 to 6.0 s. The two changes were not measured apart. On two cores, shared
 with the driver, the same load still breaks both the deadline and the limit on refusals.
 
+## A cold gateway took more than it could finish
+
+Six fault seeds on four cores had 1 to 257 queries run into their 10 s deadline. Their histories, counted by the second, showed no stall and
+no slow replica. In five, every failure began in the first 15 s of traffic, while a gateway finished 0 to 40 queries a second. It still
+ran 96 on each loop, and let more in whenever one moved to a store's lane or looked stuck. They shared the loop, so the median took 5 to 9 s,
+and by then none could be refused. Narrowing was switched off for exactly this time, to spare 64 closed-loop clients.
+
+The two aims conflict only if running a request and accepting it are one decision. They are now two:
+
+- **How many run.** A lane starts at 8. Each request that ends adds one, or takes one away if it was slow while the loop's timer was late.
+  Latency alone would not do, because a far store or a `SERVICE` would close the lane.
+- **Who is kept.** A waiter is never refused if the work ahead of it fits in an eighth of its timeout. So 96 clients with the usual five
+  minutes are all served, in order, and of clients with ten seconds only a few.
+
+In the first 12 s of seed 2021, the median answer went from 6 to 9.6 s to 0.7 to 2.4 s, and the slowest from over 10 s to 6.5 s, a scan. The price
+is refusals from the first second on. Seed 2003 took about 20 s to serve all its traffic, before and after.
+
+Conditional updates had a collapse of their own, which outlasted the cold start by 24 s. Rivals took turns in a lane that never shed, so each turn
+went to an update that was about to expire. That lane now refuses by its waiting time. An update too old to be refused keeps its place in the
+lane before, so that a new one is refused for it. At first it kept any place, and a review found that heavy and contended updates could then deadlock.
+
+The sixth seed's scans are in [time-slicing](time-slicing.md#scans-in-a-flood).
+
+## Surges on 32 cores
+
+10 million edges, 72 replica processes, 3,400 connections, seed 7, one run each. Each cell is the share of the peak that was served, and the refusals' p99.
+
+| | Twice the peak | Five times | 3,060 that retry at once |
+|---|---|---|---|
+| b5df01a, 4 driver threads | 111%, 240 ms | timeouts | 113%, 90 ms |
+| Narrowing from 30 ms, no fixed hold, 4 threads, still warming up | 111%, 137 ms | 96%, 1,278 ms | 87%, 46 ms |
+| The same with 10 threads | 105%, 26 ms | 67%, 128 ms | 62%, 35 ms |
+
+So the driver was one cause: four threads cannot send 100,000 requests a second on a busy machine. A surge now uses twice as many.
+
+The hold was the other. A connection carries one refusal for each hold, and every admitted request takes a connection away. With a hold of
+16 ms, six seconds at 105,000 a second left refusals 0.6 to 3.6 s late at the median. Without it that was 66 ms, from a new driver, and 19,800 a second
+were served, of a peak of 23,300. Twenty loops instead of fourteen made it worse (4 to 10 s with the hold), as did narrowing later: both admit more.
+We looked for a sign that tells a client who retries at once from a pool that has fallen behind, and found none. Both reuse each connection at once.
+So only the rate of refusals is limited now, above what five times the peak needs, and a flooded lane holds fewer requests.
+
+In a profile on seven cores a refusal cost about 30 µs, half of it in `send` and `recv`. Decoding the form and writing the body were 4 µs, and are now
+skipped. Matching raw bytes ahead of Netty's decoder might save 8 more, at the price of a second HTTP parser; it was not built.
+
+## A paused leader
+
+One second's p99 was 111 to 131 ms whenever the ledger's leader was paused, and 14 to 17 ms when it was killed. That ruled out the election. A replica that
+had missed a commit's hint asked the leader for it, and tried another member only after 100 + 25 ms. It now does after 25. The 188 ms once seen
+after a planner's death, on a shared machine, did not recur on a quiet one (12 and 15 ms).
+
 ## Wrong guesses
 
 - That a late loop always means overload. Narrowing refused 64 closed-loop clients on a gateway that was merely
-  cold, so it now waits for 5,000 finished requests.
+  cold, so it waited for 5,000 finished requests. That was wrong too: see [above](#a-cold-gateway-took-more-than-it-could-finish).
 - Two runs of `bench surge` were thrown away: one overlapped other drivers, and in the other, nodes that `bench failover` had
   restarted shared the driver's one core.
 - That a store's lane may refuse any query. On a cold cluster some had by then run for three seconds.

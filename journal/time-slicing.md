@@ -43,7 +43,7 @@ The three were not measured apart.
 
 ## From three times to under two
 
-`bench heavy` at 1,000 queries a second, as in [operations](../docs/operations.md#under-overload). Each row is one
+`bench heavy` at 1,000 queries a second, with 3 million edges on four cores of a busy machine. Each row is one
 run of three rounds, and adds to the row before.
 
 | Change | Light p99 alone, and beside them | Each round's ratio |
@@ -64,11 +64,24 @@ only after 100 ms, not 20.
 Idle-priority threads would let the kernel do this. They were not tried: a fiber shares its loop's connections
 without locks, and a starved thread delays the whole process's safepoints.
 
+## Scans in a flood
+
+In fault seed 2043, scans of 4 MB that usually take about a second passed their 10 s deadline during a flood of mid-sized queries. By the code, they
+were starved twice: youngest first serves a stream of smaller queries before any larger one, and 100 ms of wall time, which a crowded machine
+inflates, made them long. The youngest and the eldest now alternate, and a fiber is long after 500 ms. The seed then passed; lanes had
+changed too, and the changes were not measured apart.
+
+That exposed a hole. The first round of `bench heavy` raised the light p99 eightfold, and on a smaller cluster had light queries refused, while later
+rounds were as before. A shape never seen counted as light, so the first heavy queries ran outside their lane. The others became long while they still held
+a light place. A new shape is now planned before it is weighed, at a tenth of its estimate. The first round's ratio was then 1.5 (three cores, 2 million edges).
+
+One run in six had stayed busy for 30 s after its heavy queries were abandoned. That did not recur in three runs, one of them before trials were
+bounded, so the cause is unproven. Trials could do it: each replayed a query that had once finished for up to 10 s, many times over.
+They now stop after a second of work, and when the query's user gives it up.
+
 ## What is left
 
 - `TermTable` still grows on the loop. The longest step seen, of 127 ms, was not traced.
-- On one core, the benchmark's interrupted clients spun and kept the next ones from sending, so the small runs' check of
-  abandoned queries saw only those of the last round. That is mended, and has not been run since.
 - A large sort runs on another thread, which does not rest. It does stop when its query is cancelled.
 - With 256 closed-loop clients, the real drug shapes had a p99 of 1.1 s on 32 cores. With 64 clients on four cores it
   is 136 ms. One shape in thirty took 15 ms on one shard, which at that rate is over two of its three cores, so the

@@ -50,13 +50,6 @@ public final class Lane {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int LEAST_ROOM = 8;
-  private static final int REFUSALS_PER_SERVED = 7;
-  private static final double LEAST_REFUSALS_PER_NANO = 5_000 / 1e9;
-
-  /**
-   * Refusals may run ahead of their rate by this much, so that a dip in the pace holds none back.
-   */
-  private static final long REFUSAL_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
   private static final int FLOOD_PER_SERVED = 3;
@@ -159,6 +152,7 @@ public final class Lane {
   private final Pace pace;
   private final Demand demand;
   private final Width width;
+  private final RefusalSpacing spacing;
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
@@ -167,7 +161,6 @@ public final class Lane {
   private long queuedSinceNanos;
   private long sheddingUntilNanos;
   private boolean expiring;
-  private long refusalsFreeNanos;
 
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
@@ -178,7 +171,7 @@ public final class Lane {
     pace = new Pace(now);
     demand = new Demand(now);
     sheddingUntilNanos = now;
-    refusalsFreeNanos = now;
+    spacing = new RefusalSpacing(now);
   }
 
   /**
@@ -242,21 +235,9 @@ public final class Lane {
     return running.size() + slow;
   }
 
-  /**
-   * How long to hold a refusal back, so that refusals to clients who will only ask again leave most
-   * of the loop to the requests that are served.
-   */
+  /** How long to hold a refusal back: see {@link RefusalSpacing}. */
   public synchronized long spaceRefusal() {
-    long now = clock.nanos();
-    long earliest = now - REFUSAL_CREDIT_NANOS;
-    long due = refusalsFreeNanos - earliest > 0 ? refusalsFreeNanos : earliest;
-    if (due - now < MOST_WAIT_NANOS) {
-      refusalsFreeNanos =
-          due
-              + (long)
-                  (1 / Math.max(LEAST_REFUSALS_PER_NANO, REFUSALS_PER_SERVED * pace.perNano()));
-    }
-    return Math.max(0, due - now);
+    return spacing.holdNanos(pace.perNano(), clock.nanos());
   }
 
   /**
