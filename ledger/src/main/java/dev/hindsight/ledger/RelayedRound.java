@@ -28,7 +28,7 @@ final class RelayedRound {
    * When two relays are slow, it is nearly always the ledger that is. Hundreds of gateways turning
    * to it would keep it so.
    */
-  private static final long LAST_HEDGE_NANOS = 300_000_000;
+  static final long LAST_HEDGE_NANOS = 300_000_000;
 
   private final Relays relays;
   private final List<String> order;

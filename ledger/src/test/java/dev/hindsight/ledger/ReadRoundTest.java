@@ -96,6 +96,16 @@ class ReadRoundTest {
   }
 
   @Test
+  void theLeaderIsAskedLast() {
+    for (String leader : NAMES) {
+      Members members = new Members(network, NAMES);
+      members.spare(leader);
+
+      assertEquals(leader, members.preferred().getLast());
+    }
+  }
+
+  @Test
   void oneMemberAloneIsNeverBelieved() {
     knows("l0", 10);
 

@@ -1,10 +1,13 @@
 package dev.hindsight.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
@@ -99,6 +102,31 @@ final class RelayTest {
       RELAYS.forEach(
           name -> ledger.networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
       assertFresh(ledger, LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS));
+    }
+  }
+
+  /** A slower machine only makes the wait longer. */
+  @Test
+  void theMembersAreNotAskedAsSoonAsTwoRelaysAreSlow() {
+    try (LocalNetworks networks = new LocalNetworks()) {
+      RELAYS.forEach(
+          name -> networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
+      Relays relays = new Relays(networks.start("g"), RELAYS);
+      Catalog catalog = Catalog.of(Writes.LAYOUT);
+      CatalogCopy copy = new CatalogCopy();
+      copy.jumpTo(catalog);
+      RelayedRound round =
+          new RelayedRound(
+              relays,
+              copy,
+              1,
+              Timers.current(),
+              0,
+              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, 0)));
+      long beganNanos = System.nanoTime();
+      Fiber.await(CompletableFuture.supplyAsync(round::run, Timers.current()).join());
+
+      assertTrue(System.nanoTime() - beganNanos >= RelayedRound.LAST_HEDGE_NANOS);
     }
   }
 
