@@ -32,6 +32,24 @@ alternating ones, which ranks nothing. The spare is asked after 15 ms, not soone
 The same commit lets a busy ledger send an entry once 32 commands would have gathered, instead of always waiting 8 ms. That
 matters only above 4,000 writes a second, which four cores could not hold; it has not been measured.
 
+## 10,000 writes a second, alone
+
+A quiet 32-core virtual machine, 24 stores on 72 replica processes, 10 million edges (585ae9f, with timers patched into the gateway). A write has two or three quads, often in two
+stores, and a fifth are read back. One run each, in this order; the last two changed one line. Times are in ms.
+
+| | Seconds | p50 | p99 | Staging p50 / p99 | Ledger p50 / p99 | Replicas' cores |
+|---|---|---|---|---|---|---|
+| As it is | 40 | 15.2 | 40 | 2.5 / 12 | 11 / 25 | 10.1 |
+| Raft entries not spaced | 20 | 14.2 | 45 | 2.6 / 14 | 8.9 / 26 | 9.3 |
+| Each log synced at most every 3 ms | 20 | 15.5 | 101 | 3.8 / 13 | 10 / 24 | 8.5 |
+
+The two inner columns are one gateway's last 50,000 writes. **The goal of 20 ms is missed, and neither change helps.** Gateways took 4.7 cores and the ledger 1.3, and no thread
+was a third busy. But the one disk was always busy, with 36,000 writes a second from all the logs, and the ledger's syncs share it. An entry also crosses about ten threads, on a machine
+that had 27 to 41 runnable at the moments sampled and lost 4 to 9% of its time to its host. Replicas' young collections took 12 ms at the median, which is why the spare voter is now asked by the
+usual staging time and not after 15 ms; that change was not measured apart.
+
+A write waits for the entry under way and then its own, so two entries in flight is what we would try next. After that, the design below.
+
 ## Not built
 
 Putting a small write's quads in the Raft entry would remove every sync on replicas, and by the table above about half of
@@ -57,3 +75,5 @@ grew by the replicas' logs, which keep 16 MiB each. One query failed in the cold
 - After a failed write to its log, Ratis keeps the entry in memory, never writes again, and tells only `notifyLogFailed`. It
   then acknowledges the leader's repeat of that entry. A member with a full disk counted towards commits that it did not hold (fixed in 1e86e17).
 - It rests between failed appends, but not between failed snapshot transfers. `RaftSender` now does.
+- Its atomic file stream renames the file into place even after a failed write, so a snapshot that did not fit became the newest. It then asks for a snapshot again after every entry.
+- It deletes no snapshot that lacks a digest, and we delete the digests at each start. Nor does it delete a failed transfer's folder. (All fixed in b8f59df.)

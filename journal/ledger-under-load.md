@@ -1,0 +1,66 @@
+# A slow ledger must get less work, not more
+
+**Problem.** On 211 one-core machines, pausing the leader for 8 s filled the members' cores, elections recurred for over 20 s,
+and 22% of writes failed. With no fault the leader was 97% busy at 1,200 writes a second.
+
+## Reproducing it
+
+`LedgerLoad` with five members on one core, six relays on another, and 101 clients in one process: 10,000 snapshots and 1,200 commits
+a second, first compiler tier only. Packets could not be delayed on this machine, so the members were starved instead, by busy loops on their core.
+The leader was paused for 8 s. One run each, of about 16 s. "Before" is 4eee045's parent, and "after" is 27975a2.
+
+| Busy loops | Before | After |
+|---|---|---|
+| 3 | 2,327 commits and 41,925 failed requests in 37 s, when it was stopped | no failure, one election; slowest write 1.7 s |
+| 5 | no commit in 32 s | no failure, one election; slowest write 3.5 s |
+
+In those runs, with ZGC, the old code had collapsed before the pause. With the serial collector and three loops it held until the pause, and then had four elections.
+With five loops each member has under a tenth of a core, and the 2 s are missed.
+
+## Three loops that fed themselves
+
+We suspected only the first. They were removed together, so their shares are not known.
+
+| Loop | Now |
+|---|---|
+| Each write was offered to member after member, every 25 to 250 ms, by both its gateway and its relay. | One `Courier` for all of a node's commands. It looks for the leader with empty bunches, and repeats a command only to another node that has said it takes them. |
+| A gateway whose relays took 30 ms read from the members, which slowed the relays' rounds, which sent more gateways. | It waits 300 ms. Every hedge also adds twice the usual round time, so it fires for one slow node and not for a slow ledger. |
+| A replica asked the leader whenever a query outran a commit's hint, which a slow network makes common. | Any member is asked, by all replicas together 1,000 times a second at most. This one comes from reading the code: the program above has no replicas. |
+
+The second needs no fault. At 300 commits a second, with the members on two cores and no busy loop:
+
+| | Leader's packets a second | Followers' | Commit p50 / p99, ms | Snapshot p50 / p99, ms |
+|---|---|---|---|---|
+| Before | 7,861 | 3,916 to 5,188 | 166 / 486 | 58 / 369 |
+| After | 3,922 | 1,514 to 2,440 | 25 / 51 | 23 / 53 |
+
+## The leader's cost
+
+The same, with no snapshots. Packets are TCP segments both ways.
+
+| Commits a second | 300 | 1,000 | 3,000 |
+|---|---|---|---|
+| Before: packets, share of a core | | 3,594, 53% | 3,510, 54% |
+| After | 4,128, 55% | 3,305, 54% | 3,290, 51% |
+
+**We had guessed that commands filled the real leader. While relays work they do not, and did not before.** What is left is Raft: 16 packets and
+about 4 ms of cold code for each entry with five members, whatever it holds. So entries are now spaced by four round trips where those are slow, which loopback cannot show.
+The rest of the real leader's load must have been reads and look-ups, which now avoid it. With 3,000 commits and the snapshots together the
+clients' process was the limit, before and after.
+
+The first version had 4,999 packets at 1,000 a second. A gateway that had once passed over a cold relay never returned, because
+its search ended whenever nothing waited. The simulation's gateways were too busy to show it.
+
+## Election timing
+
+Ratis's follower sleeps for a random timeout and then stands if it has heard nothing for as long, so it notices after one to two timeouts. The leader
+steps down after the longest timeout without a majority's replies. Both come from the same two settings, fixed at the start. With 2 s for a write, that leaves
+450 to 650 ms, up from 300 to 500. The slowest write in twelve pauses and kills was 1.5 s, where it had been 1.3.
+
+A longer patience in our own gate was not built: a leader that had stalled would still depose itself. So a stall of over half a second still
+causes an election. What a member can find waiting is now bounded, at about one round and four bunches for each client, so the election does not cause the next.
+
+## Found on the way
+
+`RandomFaultsTest` failed at seed 242 once replicas polled less. The cause was older: a dead process's late `Incarnate` had ended its successor's
+life, and writes were refused until that replica's next periodic report. It now reports at the first refused write.
