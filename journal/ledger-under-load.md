@@ -45,11 +45,11 @@ The same, with no snapshots. Packets are TCP segments both ways.
 
 **We had guessed that commands filled the real leader. While relays work they do not, and did not before.** What is left is Raft: 16 packets and
 about 4 ms of cold code for each entry with five members, whatever it holds. So entries are now spaced by four round trips where those are slow, which loopback cannot show.
-The rest of the real leader's load must have been reads and look-ups, which now avoid it. With 3,000 commits and the snapshots together the
+We take the rest of the real leader's load to be reads and look-ups, which now avoid it; that was not measured. With 3,000 commits and the snapshots together the
 clients' process was the limit, before and after.
 
 The first version had 4,999 packets at 1,000 a second. A gateway that had once passed over a cold relay never returned, because
-its search ended whenever nothing waited. The simulation's gateways were too busy to show it.
+its search ended whenever nothing waited. The simulation's gateways were too busy to show it. The "after" figures for 3,000 a second, and for 300 with snapshots, predate that fix.
 
 ## Election timing
 
