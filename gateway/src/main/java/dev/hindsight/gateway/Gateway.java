@@ -20,6 +20,7 @@ import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.KeyFilters;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultCache;
 import dev.hindsight.wire.Address;
@@ -77,7 +78,7 @@ public final class Gateway implements AutoCloseable {
     writer = new Writer(network, ledger, settings.scratch());
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
-    keepCurrent(engine, results, ledger);
+    keepCurrent(engine.keyFilters(), results, ledger);
     HeadStart headStart = new HeadStart(results, ledger.isRelayed());
     Backend backend =
         new Backend(
@@ -136,18 +137,18 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(settings, network, ledger, planners, gateways);
   }
 
-  private static void keepCurrent(QueryEngine engine, ResultCache results, LedgerClient ledger) {
+  private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
     ledger.listen(
         new CommitListener() {
           @Override
           public void changed(dev.hindsight.catalog.Change change, Catalog after) {
-            engine.changed(change, after);
+            filters.changed(change, after);
             results.changed(change, after);
           }
 
           @Override
           public void jumped(Catalog after) {
-            engine.keyFilters().jumped(after);
+            filters.jumped(after);
             results.jumped(after);
           }
         });

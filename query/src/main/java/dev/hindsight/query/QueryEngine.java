@@ -1,7 +1,5 @@
 package dev.hindsight.query;
 
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
@@ -64,12 +62,6 @@ public final class QueryEngine {
   /** The key filters that history has called for. They stay unused until they hear of commits. */
   public KeyFilters keyFilters() {
     return federation.filters();
-  }
-
-  /** Must be told of every change, in order, before a query can see it. */
-  public void changed(Change change, Catalog after) {
-    federation.filters().changed(change, after);
-    federation.replicas().changed(change);
   }
 
   /** The work of all runs so far, by metric name. */

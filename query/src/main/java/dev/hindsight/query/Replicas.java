@@ -1,10 +1,7 @@
 package dev.hindsight.query;
 
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.Store;
 import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
  * another when its own is silent, has failed, has long been slow, or has a much longer queue. A
  * mirror is used only when no copy at home is well, and then only as fast as it answers.
- *
- * <p>Until a bulk write has been merged, reading its shard costs up to six times as much. So if the
- * shard is busy, loops that would share one copy then take different ones.
  */
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
@@ -68,15 +61,6 @@ final class Replicas {
 
   /** Or for this long, if queries still have to wait for their turn at it. */
   private static final long MOST_CONGESTED_NANOS = 10_000_000_000L;
-
-  private static final long BULK_TRIPLES = 100_000;
-  private static final long SPREAD_NANOS = 120_000_000_000L;
-
-  /** The queue of the first moments after a bulk write drains by itself, and is no congestion. */
-  private static final long SETTLING_NANOS = 2_000_000_000L;
-
-  /** A shard is busy if one loop sends it {@link #REQUESTS_PER_PROBE} requests in this time. */
-  private static final long BUSY_NANOS = 1_000_000_000L;
 
   /** One loop's view of one node. */
   static final class Node {
@@ -147,17 +131,7 @@ final class Replicas {
     private long lateNanos = System.nanoTime() - MOST_CONGESTED_NANOS;
     private long congestedUntilNanos = lateNanos;
 
-    /** The copy that it prefers after a bulk write. */
-    private final int own;
-
-    private int bulkWrites;
-    private long probedNanos = lateNanos;
-    private long busyUntilNanos = lateNanos;
-    private long spreadUntilNanos = lateNanos;
-    private long settledNanos = lateNanos;
-
-    Copies(Node[] nodes, int home, int own) {
-      this.own = own;
+    Copies(Node[] nodes, int home) {
       this.nodes = nodes;
       this.home = home;
     }
@@ -177,7 +151,7 @@ final class Replicas {
 
     /** Whether its queue stands, while those of other shards do not. */
     boolean isCongested(long now) {
-      if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS && now - settledNanos > 0) {
+      if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS) {
         lateNanos = now;
         prolongCongestion(now);
       }
@@ -188,13 +162,6 @@ final class Replicas {
     void prolongCongestion(long now) {
       if (now - lateNanos < MOST_CONGESTED_NANOS) {
         congestedUntilNanos = now + CONGESTED_NANOS;
-      }
-    }
-
-    void bulkWritten(long now) {
-      if (now - busyUntilNanos < 0) {
-        spreadUntilNanos = now + SPREAD_NANOS;
-        settledNanos = now + SETTLING_NANOS;
       }
     }
 
@@ -217,8 +184,6 @@ final class Replicas {
     /** The index of the best copy that is not in a mask, or -1. */
     int best(long excluded, long now) {
       if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
-        busyUntilNanos = now - probedNanos < BUSY_NANOS ? now + BUSY_NANOS : now;
-        probedNanos = now;
         judgeSpeeds();
         int probed = Math.floorMod(requests / REQUESTS_PER_PROBE, nodes.length);
         if (nodes[probed].penalty(now) <= LOYALTY) {
@@ -227,11 +192,9 @@ final class Replicas {
       }
       int best = -1;
       long lowest = Long.MAX_VALUE;
-      int first = now - spreadUntilNanos < 0 ? own : 0;
-      for (int rank = 0; rank < nodes.length && lowest > LOYALTY; rank++) {
-        int i = rank < home ? (first + rank) % home : rank;
+      for (int i = 0; i < nodes.length && lowest > LOYALTY; i++) {
         long penalty =
-            nodes[i].penalty(now) + (rank == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
+            nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
         if (i >= home) {
           penalty +=
               nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
@@ -264,7 +227,6 @@ final class Replicas {
   static final class View {
     private final Network network;
     private final int preference;
-    private final AtomicIntegerArray bulkWrites;
     private final Map<String, Node> nodes = new HashMap<>();
     private @Nullable Copies[] byShard = new Copies[0];
     private long epoch = -1;
@@ -273,8 +235,7 @@ final class Replicas {
     /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
     private double usualWaitNanos = STANDING_NANOS;
 
-    View(Network network, int preference, AtomicIntegerArray bulkWrites) {
-      this.bulkWrites = bulkWrites;
+    View(Network network, int preference) {
       this.network = network;
       this.preference = preference;
     }
@@ -289,11 +250,6 @@ final class Replicas {
       if (copies == null) {
         copies = order(shard);
         byShard[shard.id()] = copies;
-      }
-      int written = bulkWrites.get(shard.store());
-      if (written != copies.bulkWrites) {
-        copies.bulkWrites = written;
-        copies.bulkWritten(System.nanoTime());
       }
       return copies;
     }
@@ -349,31 +305,16 @@ final class Replicas {
               .limit(Long.SIZE - 1)
               .map(name -> nodes.computeIfAbsent(name, Node::new))
               .toArray(Node[]::new),
-          near.size(),
-          together ? preference % near.size() : 0);
+          near.size());
     }
   }
 
   @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
   private final ThreadLocal<View> views;
 
-  /** How many each store has had. */
-  private final AtomicIntegerArray bulkWrites = new AtomicIntegerArray(Store.MAX_STORES);
-
   Replicas(Network network) {
     AtomicInteger next = new AtomicInteger(network.self().hashCode() & 0xFFFF);
-    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement(), bulkWrites));
-  }
-
-  void changed(Change change) {
-    if (change instanceof CommitRecord record) {
-      for (CommitRecord.Effect effect : record.effects()) {
-        long loaded = effect.loaded() == null ? 0 : effect.loaded().triples();
-        if (loaded + Math.abs(effect.tripleChange()) >= BULK_TRIPLES) {
-          bulkWrites.incrementAndGet(effect.store());
-        }
-      }
-    }
+    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement()));
   }
 
   View view() {

@@ -15,7 +15,7 @@ class ReplicasTest {
   private static final long MILLI = 1_000_000;
 
   private final Replicas.Node node = new Replicas.Node("a");
-  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1, 0);
+  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1);
   private final long start = System.nanoTime();
 
   @Test
@@ -46,38 +46,6 @@ class ReplicasTest {
       assertEquals(
           List.of("cell", "zone", "far", "voter"), Stream.of(used).map(copy -> copy.name).toList());
     }
-  }
-
-  @Test
-  void aBulkWriteSpreadsABusyShardOverItsCopiesForAWhile() {
-    Replicas.Copies three = threeCopiesAskedEvery(MILLI);
-
-    three.bulkWritten(start);
-    three.asked(start);
-
-    assertEquals(2, three.best(0, start + MILLI));
-    assertFalse(three.isCongested(start + 500 * MILLI));
-    assertTrue(three.isCongested(start + 3000 * MILLI));
-    assertEquals(0, three.best(0, start + 200_000 * MILLI));
-  }
-
-  @Test
-  void aQuietShardStaysOnItsOneWarmCopy() {
-    Replicas.Copies three = threeCopiesAskedEvery(50 * MILLI);
-
-    three.bulkWritten(start);
-
-    assertEquals(0, three.best(0, start + MILLI));
-  }
-
-  private Replicas.Copies threeCopiesAskedEvery(long nanos) {
-    Replicas.Copies three =
-        new Replicas.Copies(
-            Stream.of("a", "b", "c").map(Replicas.Node::new).toArray(Replicas.Node[]::new), 3, 2);
-    for (int request = 128; request > 0; request--) {
-      three.best(0, start - request * nanos);
-    }
-    return three;
   }
 
   @Test
