@@ -9,11 +9,13 @@ on the hostile workload the baselines need five times the work.
 
 ## What was built
 
-A learned plan holds a 44 s lease, and only a duel renews it: recent queries run on the plan and on the
+A learned plan holds a 38 s lease, and only a duel renews it: recent queries run on the plan and on the
 baseline, on one snapshot, in alternating order. It is a sign test. A lead of two pairs holds, a deficit
-of five fails, and 15 pairs decide by majority. A baseline that has done twice the work, has taken longer
-and is still running is cut off, and counts as two. Each gateway has its turn between 14 and 28 s, the
+of five fails, and 14 pairs decide by majority. A failure leads to [a longer duel](#noise-revoked-plans), which decides. A baseline that has done twice the work, has taken longer
+and is still running is cut off, and counts as two. Each gateway has its turn between 14 and 24 s, the
 shape's owner first, and a renewal is told to the others directly. Nothing passes through a planner.
+
+The evidence is up to 12 s old, and reaches the guard up to 2 s late. So the first term, 44 s, left only 2 s of the promised minute.
 
 A class with no traffic has no trials. Its next query runs the learned plan and starts a duel. Racing the
 baseline first was rejected on paper: a baseline that needs just over its cut-off pays for both plans, which is
@@ -33,8 +35,8 @@ Learning went on without the planner: 56 more plans were adopted. These are in t
 
 `bench outage` then ran ten minutes at 3,100 queries/s. It renewed 13,415 leases and none lapsed, and work for a query was 1.26 ms against
 1.20 in the two minutes of learning before. Yet it missed both targets, and the peak fell by a quarter. Median latency showed no trend for eight minutes,
-and then rose tenfold in one step; in the next run even the driver needed 1.6 times its usual CPU time. So the shared host is the likely
-cause, but only a quiet machine can show that.
+and then rose tenfold in one step; in the next run even the driver needed 1.6 times its usual CPU time. So the shared host was the likely
+cause. OUTAGE_RESULT
 
 ## What went wrong
 
@@ -44,18 +46,18 @@ cause, but only a quiet machine can show that.
   which also keeps a pause from revoking anything. A plan is adopted on work and duels straight afterwards,
   and 16 trials may run. At a rate of 300 instead of 500, 109 plans were then adopted in the first 5 s.
 - **Renewals came in waves.** Plans that were learned together fell due together, within 6 s, and in one
-  run the median rose from 4 ms to between 20 and 60 ms just then. The window is now 14 s wide. Other load on the machine made the gain too noisy to state.
+  run the median rose from 4 ms to between 20 and 60 ms just then. The window is now 10 s wide. Other load on the machine made the gain too noisy to state.
 - **Plans on the edge came and went.** About 2% of duels failed, and the search took up such plans
   again. Two more duels for each revocation helped little: on the stand-in, plans that saved a fifth of the work and were about as quick as
   the baseline were still revoked at two or three a minute. A narrow winner, or one after a revocation, must now win a duel with no
-  tolerance and a lead of four before it is used.
+  tolerance before it is used.
 - **A saturated machine made duels a coin toss.** One in twelve failed, among them a plan with a quarter of the work
   whose users saw 23 ms against 34. Now a second duel must agree, and 109 revocations became 23 in the same test (the work weights changed too). Judging
   congested pairs by work was rejected on paper: it would blind the guard to any cost that the model lacks.
 - **Trials started together every two seconds**, when folds are taken, and every other second's p99 was two to three times
   its neighbours'. Duels now run one at a time, nearest to lapsing first, and searches in the lane of long queries.
 - **Six seconds of grace fed an overload.** After 25 s without traffic every lease fell due at once. Near saturation about 120
-  lapsed before their turn and fell back on baselines with five times the work, and 2,380 queries were refused. The grace is now 16 s.
+  lapsed before their turn and fell back on baselines with five times the work, and 2,380 queries were refused. The grace is now 14 s.
 - **The last gateway's turn plus its grace outlasted the term**, 38 s against 34. A unit test found it.
 
 ## What it costs
@@ -82,10 +84,28 @@ defence, mirrors are never used, and trials and duels go by latency whatever the
 The first criterion for plans counted queries that ran on another plan than last time. It was missed twice, with 0.5 in 1,000 against
 0.1 before the pauses, and 2.9 against 1.0. But one ordinary adoption for a hot shape gives hundreds of those, so it could not
 show a cause, and the gateways' counters replaced it. The log of the run above shows that the two revocations in or just after a pause were of
-shapes that never read the paused store. They led to the stricter duel for narrow winners, with which the scenario has not been run.
+shapes that never read the paused store. They led to the stricter duel for narrow winners.
 
 Those first two runs missed other targets as well. In one, the whole machine stalled for 10 s for lack of memory, between two pauses, and
 31,000 queries went unanswered. In the other, a busy host had p99 at 65 ms before any pause, and it was over 40 ms in single seconds until 10 s after the last.
+
+## Noise revoked plans
+
+With that duel, `thrash` still lost seven leases on six shared cores, and three on sixteen quiet ones. None of the three fell in a pause. They were of rare classes
+with plans about as quick as their baselines. Four things made a plan on the edge lose by chance:
+
+| Fault | Mend |
+|---|---|
+| The second duel was as short as the first, and used the same three queries | Up to 60 pairs, on twice as many queries. It holds at a lead of eight and fails at a deficit of twelve. |
+| Whoever runs second finds the caches warm, and with 15 pairs the plan went first once more often | An even number of pairs |
+| A plan could skip its entry duel for what it saved on one heavy query | The median query must save as much |
+| The entry duel could be won on three queries | Seven or more, and a lead of seven |
+
+In `DuelTest`'s simulation, with a spread of 0.4 in the logarithm of latency, the short duel fails a plan that is 10% quicker over 2% of the time, and keeps one that is 30% slower over 20% of the time.
+The long one does so under 0.5% and under 2% of the time. A revocation also resets the class's search, which had often backed off to minutes.
+
+On 32 quiet cores (10 million edges, seed 12, 12,119 queries/s) no lease was then lost. That run missed another target: 1 run was planned again in the 10 s before the first pause, and 50 in the 115 s
+after. The criterion took the one as an exact rate. It is now a test of two samples, which those counts pass narrowly (50 against 50.8), and a second one compares the pauses and the slowness with all calm seconds.
 
 ## Old constants kept a misled plan for 74 s
 

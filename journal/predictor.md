@@ -1,6 +1,6 @@
 # The predictor
 
-Today's figures are in [the manual](../docs/learning.md#measured). Those here, up to "Calibration", are in the first
+Today's figures are in [the manual](../docs/learning.md#measured). Those under "First results" and in the first table of "A bulk load" are in the first
 work weights, which are about half of today's. They come from a 32-core virtual machine that other jobs held at a load of 35 to 130. So they are
 mostly of *work* (counted, in µs) and of CPU time; throughput there moves by half from one minute to the
 next. Hostile has 1 million edges, the stand-in 2 million, and biomed 2.9 million, each on 3 nodes. Seed 1
@@ -22,20 +22,22 @@ the pair. A losing challenger costs about two runs.
 
 ## Two models on the same history
 
-After 30 s of traffic, both were trained on the same recorded fan-outs. Each then planned 200 queries of unseen
-shapes and 500 of recurring ones, with no trials, and the plans were run. The trees (XGBoost 2.1.4, 200 of depth 8,
-on the predicates of a step, of its neighbours and of all before it) are in commit 4b81c6b.
+Commit 992fab0 has the rival and the comparison, as `POST /shapes/models`; a0a4f85 removes them. The rival is XGBoost 2.1.4, with 200 trees of depth 8
+on the predicates of a step, of its neighbours and of all before it. After 45 s of `bench run --rate 600` (seed 2, 3 nodes, 7 cores, today's weights), both were trained on
+the fan-outs that the gateway had recorded for recurring shapes. Each then planned 200 queries of one-off shapes, which neither had seen, and
+500 of recurring ones, with no trials, and the plans were run. One run of each workload:
 
-| Mean work (plans over 1.5 times the baseline's) | Catalog alone | Pooled ratios | Boosted trees |
+| Mean work in µs (plans over 1.5 times the baseline's) | Catalog alone | Pooled ratios | Boosted trees |
 |---|---|---|---|
-| Hostile, unseen | 3,547 | **1,064** (0) | 4,637 (16) |
-| Hostile, recurring | 2,502 | **711** (0) | 1,380 (27) |
-| Stand-in, unseen | 318 | **312** (0) | 707 (5) |
-| Stand-in, recurring | 260 | **254** (3) | 280 (30) |
-| Training | | 5 ms | 2 s |
-| Planning one query | 0.3 to 0.6 ms | 0.5 to 0.9 ms | 41 to 94 ms |
+| Hostile, unseen | 6,113 | **1,946** (9) | 3,059 (27) |
+| Hostile, recurring | 5,188 | **1,135** (0) | 2,020 (27) |
+| Stand-in, unseen | 497 | 505 (2) | **493** (3) |
+| Stand-in, recurring | 620 | 621 (12) | **614** (6) |
+| Training | | 7 to 9 ms | 1.5 s |
+| Planning one query | 0.4 to 0.8 ms | 0.4 to 1.1 ms | 36 to 100 ms |
 
-On seed 1 the trees were level on unseen hostile shapes (1,204 against 1,258), so they can generalise. But
+The trees are 1 to 2% better where nothing is to be gained, and 57 to 78% worse where much is. An earlier comparison, whose harness was not kept, was harsher on
+them (4,637 against 1,064 on unseen hostile shapes, in the first weights), and had them level on seed 1. So they can generalise. But
 the planner asks about steps that no sane plan has run, and seeks out whichever of them the trees
 underrate. Until whole scans were exempted, they picked plans of 39,619. Ratios fall back on the catalog there.
 
@@ -64,6 +66,12 @@ Choosing a plan takes 0.3 to 0.8 µs in a warm loop. In a profile of the stand-i
 all nodes took 2.4% of the CPU, of which 0.6 points are look-ups that the baseline makes too. That leaves out
 the replicas' part of trials. It was 4.8% before classes were found without shared caches and the log was sent half as often.
 
+## With learning taken out
+
+`bench learning` on the hostile workload at 4 million edges, seed 2, 1,400 queries/s on 7 cores, with no trials, no predicted plans and no re-planning.
+Regret was 9.5 after 30 s and 10.0 after two minutes, and 74% of the queries were refused. With those put back, the same cluster served that rate with
+a p99 of about 25 ms within 70 s, and regret at its next search was 1.01.
+
 ## A bulk load
 
 Only the shapes that the load flips, at 150 queries/s. Without the defence, gateways ignore the statistics epoch and runs have no budget.
@@ -80,9 +88,17 @@ left them for baselines. The third row tried to mend that, together with a small
 more slowly and was dropped. Teaching the cost model about key filters was the real mend: it now takes a key to go only to the
 stores that hold it, and regret 30 s after a load or a delete is 1.02 to 1.07.
 
-The p99 target is still missed. The plans are right, but with the file loaded the best plans need more work, and 70% of the earlier goodput
-is then about all that the cluster can do. A last run at 2,000 queries/s was worse again, with 900 refusals. The host was slow then: a query
-cost the driver, a fresh process, 1.6 times its usual CPU time, and each server role the same. That run was saturated before its load began.
+STALE_OFF
+
+On six shared cores the p99 target was missed for a long time, and I blamed the best plans for needing more work after the load. They need 4% more. Three other things were wrong.
+
+- **The rate.** "70% of goodput" came from a search at another hour, and the machine's speed had moved. A run now finds its goodput minutes before.
+- **Trials.** For 25 s after a load they were 10 to 30% of the queries' work, though regret was already near 1.05: every class searched again, sixteen at a time,
+  on a full purse. A miss now takes one place away from the sixteen, and a win gives three back. The purse's share of savings fell from 5% to 2%.
+- **One hot copy.** With those mended, 32 quiet cores met every target but one: 1,710 queries were refused in the second after the delete. I suspected the compiler, since
+  a segment of deletions takes branches that nothing else does. The replica's threads showed otherwise. Its event loop took 11% of a core before the load, 25% after it, and 50 to 80%
+  for the five seconds until the delete was merged, because it reads ten times the rows twice over. In a local cluster all loops prefer one copy, which at full rate was already
+  at about 80%. A busy shard is now spread over its copies for two minutes after a bulk write, and its first two seconds of queueing do not count as congestion. SPREAD_RESULT
 
 ## Calibration, and where the gain went
 
@@ -122,6 +138,9 @@ running, such as one request to a store for all the patterns of a star.
   filters. So trials also take plans one edit away that the model thinks up to twice as dear.
 - **A flat 2% for trials is wrong both ways.** Hostile ran dry after 5 s, at a regret of 1.40, while the stand-in spent it on
   nothing. It is now 2% of the calibrated work, plus a share of what learning has saved, plus a reward for each win.
+- **A budget that is checked between trials is no budget.** A search replays twelve queries, each as heavy as a user's, and sixteen searches could start on the same
+  money. One `bench heavy` in six stayed busy for 30 s after its clients had gone; that trials were the cause was not proved. A trial now sets its cost aside first, stops at
+  a second of work, and is cancelled when a user gives up the query that it replays.
 - **A ratio needs a denominator.** Filters can prove an answer empty with no request. Two plans then each "needed 0.0 of the work" of
   the other, and swapped several times a second. A winner must now save 5 µs a run.
 - **Re-planning mid-run matters less than expected.** It touched under one query in a thousand on the generated workloads,

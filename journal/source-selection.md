@@ -30,7 +30,7 @@ so any batch of drugs goes to all five, and four of the answers are thrown away 
 
 | Option | Why not, or why |
 |---|---|
-| Ask the likeliest store first, and the rest only for keys that it missed | Right only for checks. Another store may hold a second label. Not built. |
+| Ask the likeliest store first, and the rest only for keys that it missed | Right only for checks, since another store may hold a second label. [Built for those](#probe-order). |
 | Prove that a store's predicate is wholly contained in another's | Patterns could then travel together, but one small write ends the proof. Not built. |
 | Compare hashes of the two stores' triples | A collision would drop a row, and the hashes must travel anyway. Not built. |
 | A filter of the subjects that are exceptions, from comparing the terms themselves | Chosen. A write adds one key to it, and a false positive costs a request. |
@@ -41,6 +41,26 @@ on learned plans. So on this workload it is the choice of stores, not of orders,
 Two traps, both found on paper. A long answer is deduplicated by leaving each row to the first store that holds it, which loses the row if
 that store was left out; such an answer is now asked for again from all. And two stores can cover each other for
 one subject, so a store is dropped only in favour of one that is still being asked.
+
+## Probe order
+
+Where one match for each key is enough, any order of stores is exact. Asking one first saves up to 30 µs for each other store, and costs a round of 60 µs and its latency when it misses.
+Asking all at once shows what each would have settled alone, so nothing needs exploring: a store goes first while it has matched every key of nine requests in ten.
+Ranking stores by hits for each key was rejected on paper. A batch of thirty keys needs the second round if any one of them misses.
+
+## Joining on a mirror
+
+A node that holds two shards can join them, but ids belong to a shard, so terms cross from one to the other as text, inside the node.
+
+| Option | Why not, or why |
+|---|---|
+| Treat the two stores as one in the planner | Plans would depend on mirrors, which come and go. A query that had begun to stream would fail when its mirror was dropped. |
+| Send both requests to the same node | Saves no round, and a packet only when they leave together. |
+| Compile both ways, and choose for each batch | Chosen. The joint request passes on no row until it has them all, so any failure falls back on two requests. |
+
+The differential test has worlds in which all stores mirror each other.
+
+EFFECTS
 
 ## Updates
 
