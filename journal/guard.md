@@ -33,7 +33,10 @@ of learning. Figures are mean work per query, in µs; the baselines need 3,837.
 
 Learning went on without the planner: 56 more plans were adopted. These are in the first work weights.
 
-`bench outage` then ran ten minutes at 3,100 queries/s. It renewed 13,415 leases and none lapsed, and work for a query was 1.26 ms against
+`bench outage --duration 90s` with the same defence taken out (4 million edges, 1,400 queries/s on 7 cores): 260 leases lapsed, queries on learned plans fell from 98% to 2%,
+55,064 were refused, and the peak fell from 3,763 to 432 queries/s.
+
+As built, `bench outage` first ran ten minutes at 3,100 queries/s. It renewed 13,415 leases and none lapsed, and work for a query was 1.26 ms against
 1.20 in the two minutes of learning before. Yet it missed both targets, and the peak fell by a quarter. Median latency showed no trend for eight minutes,
 and then rose tenfold in one step; in the next run even the driver needed 1.6 times its usual CPU time. So the shared host was the likely
 cause. OUTAGE_RESULT

@@ -88,9 +88,16 @@ left them for baselines. The third row tried to mend that, together with a small
 more slowly and was dropped. Teaching the cost model about key filters was the real mend: it now takes a key to go only to the
 stores that hold it, and regret 30 s after a load or a delete is 1.02 to 1.07.
 
-STALE_OFF
+The same as `bench staleness`, at 4 million edges, seed 2, 1,400 queries/s on 7 cores. Trials go on in both.
 
-On six shared cores the p99 target was missed for a long time, and I blamed the best plans for needing more work after the load. They need 4% more. Three other things were wrong.
+| After the load | Flipped shapes' mean in the next 5 s, and at the end | p99 from 5 s on | Each second within 40 ms after | Regret at 30 s |
+|---|---|---|---|---|
+| As built | 14 and 6.6 ms | 26 ms | 2 s | 1.01 |
+| No defence | 39 and 18 ms | 63 ms | 27 s | 1.23 |
+
+Taking the defence out of a cluster that had already been through one load and delete changed little (29 ms, 1.01). Its plans presumably suited both states by then.
+
+On six shared cores the p99 target was missed for a long time, and I blamed the best plans for needing more work after the load. At 4 million edges they need 4% more. Three other things were wrong.
 
 - **The rate.** "70% of goodput" came from a search at another hour, and the machine's speed had moved. A run now finds its goodput minutes before.
 - **Trials.** For 25 s after a load they were 10 to 30% of the queries' work, though regret was already near 1.05: every class searched again, sixteen at a time,
@@ -98,7 +105,7 @@ On six shared cores the p99 target was missed for a long time, and I blamed the 
 - **One hot copy.** With those mended, 32 quiet cores met every target but one: 1,710 queries were refused in the second after the delete. I suspected the compiler, since
   a segment of deletions takes branches that nothing else does. The replica's threads showed otherwise. Its event loop took 11% of a core before the load, 25% after it, and 50 to 80%
   for the five seconds until the delete was merged, because it reads ten times the rows twice over. In a local cluster all loops prefer one copy, which at full rate was already
-  at about 80%. A busy shard is now spread over its copies for two minutes after a bulk write, and its first two seconds of queueing do not count as congestion. SPREAD_RESULT
+  at about 80% of a core. A busy shard is now spread over its copies for two minutes after a bulk write, and its first two seconds of queueing do not count as congestion. SPREAD_RESULT
 
 ## Calibration, and where the gain went
 
