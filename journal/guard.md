@@ -39,7 +39,7 @@ Learning went on without the planner: 56 more plans were adopted. These are in t
 As built, `bench outage` first ran ten minutes at 3,100 queries/s. It renewed 13,415 leases and none lapsed, and work for a query was 1.26 ms against
 1.20 in the two minutes of learning before. Yet it missed both targets, and the peak fell by a quarter. Median latency showed no trend for eight minutes,
 and then rose tenfold in one step; in the next run even the driver needed 1.6 times its usual CPU time. So the shared host was the likely
-cause. OUTAGE_RESULT
+cause. Later runs bear that out: the peak rose by 8% over ten minutes on seven cores, and by 13% over 100 s on 32 quiet ones, where the compiler was probably still at work.
 
 ## What went wrong
 
@@ -109,6 +109,9 @@ The long one does so under 0.5% and under 2% of the time. A revocation also rese
 
 On 32 quiet cores (10 million edges, seed 12, 12,119 queries/s) no lease was then lost. That run missed another target: 1 run was planned again in the 10 s before the first pause, and 50 in the 115 s
 after. The criterion took the one as an exact rate. It is now a test of two samples, which those counts pass narrowly (50 against 50.8), and a second one compares the pauses and the slowness with all calm seconds.
+
+A second run, at 13,440 queries/s, met both (9 and 87; 40 in 45 calm seconds and 56 in 80 troubled ones) and lost one lease. Which shape's, and when, was not recorded. Plans are revoked with no fault at all:
+one gateway revoked 7 in the three minutes of an `outage` run on the hostile workload, among 1,450 renewals. So the scenario's zero will be missed now and then, and it cannot yet tell such a loss from one that a pause caused.
 
 ## Old constants kept a misled plan for 74 s
 

@@ -105,7 +105,11 @@ On six shared cores the p99 target was missed for a long time, and I blamed the 
 - **One hot copy.** With those mended, 32 quiet cores met every target but one: 1,710 queries were refused in the second after the delete. I suspected the compiler, since
   a segment of deletions takes branches that nothing else does. The replica's threads showed otherwise. Its event loop took 11% of a core before the load, 25% after it, and 50 to 80%
   for the five seconds until the delete was merged, because it reads ten times the rows twice over. In a local cluster all loops prefer one copy, which at full rate was already
-  at about 80% of a core. A busy shard is now spread over its copies for two minutes after a bulk write, and its first two seconds of queueing do not count as congestion. SPREAD_RESULT
+  at about 80% of a core. So commit 0c16039 spread a busy shard over its copies for two minutes after a bulk write, and did not count its first two seconds of queueing as congestion.
+  That was a wrong guess, or too little: at a lower rate, 2,884 queries were refused. It was removed in 650ac78.
+
+The refusals after a delete remain, and their cause is not proved. At full rate, that cost would need two to three cores, and the three copies have one loop each. Not tried: more loops for
+a replica, and cancelling a delete against its load before it commits. The runs on 32 cores are in [the manual](../docs/learning.md#measured).
 
 ## Calibration, and where the gain went
 

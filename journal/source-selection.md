@@ -60,7 +60,20 @@ A node that holds two shards can join them, but ids belong to a shard, so terms 
 
 The differential test has worlds in which all stores mirror each other.
 
-EFFECTS
+## What the two gave
+
+Each was switched off and on inside one running cluster, on 7 cores. Figures are for one query.
+
+| | Off | On |
+|---|---|---|
+| Probe order; biomed, `ASK { $drug rdfs:label ?l }`: requests, median ms | 2.5, 0.63 | 1.0, 0.58 |
+| The same, `ASK { $drug ?p ?o }` | 7.0, 0.67 | 1.0, 0.58 |
+| Probe order; stand-in at 4 million edges, 60,000 queries: requests, rounds | 5.34, 2.86 | 5.32, 2.87 |
+| Mirrors; the same, with its three mirrors | 5.32, 2.87 | 5.32, 2.87 |
+| Mirrors; biomed's `drug-induced-diseases`, with the mirror that suits it | 6.15, 3.4 | 5.45, 2.7 |
+
+I had hoped for some of the stand-in's 3.1 rounds, and got none. A join is local only where each pattern has one source, and only three pairs of its 24 stores are mirrored.
+Even on biomed, with the four mirrors chosen for its plans, three of 30 shapes gained.
 
 ## Updates
 
