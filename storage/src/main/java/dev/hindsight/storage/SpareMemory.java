@@ -11,9 +11,12 @@ import java.util.List;
 final class SpareMemory {
   private static final Path SOURCE = Path.of("/proc/meminfo");
 
+  /** A copy is never given back, and the next loads' tables grow with shards, not with machines. */
+  private static final long LEAST_LEFT_BYTES = 3L << 30;
+
   private SpareMemory() {}
 
-  /** Whether half of the machine's memory would still be available without so many bytes. */
+  /** Whether half of the memory, and 3 GiB, would still be available without so many bytes. */
   static boolean has(long bytes) throws IOException {
     if (!Files.isReadable(SOURCE)) {
       return false;
@@ -26,7 +29,8 @@ final class SpareMemory {
   /** In a container with a limit of its own, the machine's figures say nothing. */
   static boolean has(long bytes, List<String> figures, long allowedBytes) {
     long total = figure(figures, "MemTotal:");
-    return allowedBytes >= total && figure(figures, "MemAvailable:") - bytes > total / 2;
+    return allowedBytes >= total
+        && figure(figures, "MemAvailable:") - bytes > Math.max(total / 2, LEAST_LEFT_BYTES);
   }
 
   private static long figure(List<String> figures, String name) {
