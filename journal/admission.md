@@ -173,6 +173,11 @@ were served, of a peak of 23,300. Twenty loops instead of fourteen made it worse
 We looked for a sign that tells a client who retries at once from a pool that has fallen behind, and found none. Both reuse each connection at once.
 So only the rate of refusals is limited now, above what five times the peak needs, and a flooded lane holds fewer requests.
 
+The verdict on seed 23, with 8 threads, is in [operations](../docs/operations.md#under-overload). Nothing collapses, but refusals take 116 and 94 ms at p99, and
+the cause is not traced. The only run that met the target at twice the peak differed in three ways: its cluster had been warm for minutes, its driver
+had 10 threads, and its lanes narrowed from 30 ms. They now narrow from 150 ms, or 40 in a flood, for fuller packets and fewer refusals when cold.
+That choice was not measured by itself. Clients that retry at once are served worse than under the fixed hold: 78% of the peak against 113%, and 61% on three cores.
+
 In a profile on seven cores a refusal cost about 30 µs, half of it in `send` and `recv`. Decoding the form and writing the body were 4 µs, and are now
 skipped. Matching raw bytes ahead of Netty's decoder might save 8 more, at the price of a second HTTP parser; it was not built.
 

@@ -75,7 +75,7 @@ That exposed a hole. The first round of `bench heavy` raised the light p99 eight
 rounds were as before. A shape never seen counted as light, so the first heavy queries ran outside their lane. The others became long while they still held
 a light place. A new shape is now planned before it is weighed, at a tenth of its estimate. The first round's ratio was then 1.5 (three cores, 2 million edges).
 
-One run in six had stayed busy for 30 s after its heavy queries were abandoned. That did not recur in three runs, one of them before trials were
+One run in six had stayed busy for 30 s after its heavy queries were abandoned. That did not recur in four runs, one of them before trials were
 bounded, so the cause is unproven. Trials could do it: each replayed a query that had once finished for up to 10 s, many times over.
 They now stop after a second of work, and when the query's user gives it up.
 
