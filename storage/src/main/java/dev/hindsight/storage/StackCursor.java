@@ -27,6 +27,9 @@ final class StackCursor implements ShardView.Cursor {
   /** The levels that have rows for the pattern, ascending. */
   private final int[] active;
 
+  /** By active level: whether it is a bulk delete whose cursor stands on a row. */
+  private final boolean[] standing;
+
   private int activeCount;
   private int position;
   private boolean started;
@@ -51,6 +54,7 @@ final class StackCursor implements ShardView.Cursor {
     this.stack = stack;
     cursors = new Layer.Rows[2 * stack.layers.length];
     active = new int[stack.layers.length];
+    standing = new boolean[active.length];
   }
 
   @Override
@@ -77,8 +81,10 @@ final class StackCursor implements ShardView.Cursor {
     wantedObject = object;
     activeCount = 0;
     for (int level = 0; level < active.length; level++) {
-      if (seekLevel(level, false, subject, predicate, object) != null) {
+      Layer.Rows rows = seekLevel(level, false, subject, predicate, object);
+      if (rows != null) {
         active[activeCount++] = level;
+        standing[level] = isSubtracted(level) && rows.advance();
       }
     }
     started = false;
@@ -117,7 +123,7 @@ final class StackCursor implements ShardView.Cursor {
     return rows;
   }
 
-  /** Moves to one of the active layers, or past those whose only graph does not count. */
+  /** Moves to one of the active layers, or past those that cannot give a match. */
   private void enter(int first) {
     position = first;
     while (position < activeCount && isExcluded(active[position])) {
@@ -135,9 +141,13 @@ final class StackCursor implements ShardView.Cursor {
         : 0;
   }
 
+  private boolean isSubtracted(int level) {
+    return stack.layers[level] instanceof Segment segment && segment.negated;
+  }
+
   private boolean isExcluded(int level) {
     int only = onlyGraph(level);
-    return only != 0 && !counts(level, only);
+    return isSubtracted(level) || (only != 0 && !counts(level, only));
   }
 
   /** Whether each row of a layer that is not excluded is a match, newer rows aside. */
@@ -221,6 +231,9 @@ final class StackCursor implements ShardView.Cursor {
       int rowSubject = link.id(rows.subject);
       int rowPredicate = link.id(rows.predicate);
       int rowObject = link.id(rows.object);
+      if (isNextSubtracted(rowSubject, rowPredicate, rowObject, rowGraph)) {
+        continue;
+      }
       boolean repeated =
           distinct
               && (rows instanceof SegmentRows
@@ -234,6 +247,28 @@ final class StackCursor implements ShardView.Cursor {
         object = rowObject;
         graph = rowGraph;
         return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a newer bulk delete's cursor stands on a row, and if so moves it on. Segments have one
+   * order, so that finds most deleted rows without a look-up.
+   */
+  private boolean isNextSubtracted(int subject, int predicate, int object, int graph) {
+    for (int newer = position + 1; newer < activeCount; newer++) {
+      int level = active[newer];
+      if (standing[level]) {
+        Link link = stack.links[level];
+        Layer.Rows rows = rows(level, false);
+        if (link.id(rows.object) == object
+            && link.id(rows.subject) == subject
+            && link.id(rows.predicate) == predicate
+            && link.id(rows.graph) == graph) {
+          standing[level] = rows.advance();
+          return true;
+        }
       }
     }
     return false;
@@ -272,7 +307,8 @@ final class StackCursor implements ShardView.Cursor {
   /** The first wanted graph in which an active layer's row for a triple stands, or 0. */
   private int firstHeldGraph(int place, int subject, int predicate, int object) {
     int level = active[place];
-    Layer.Rows rows = seekLevel(level, true, subject, predicate, object);
+    Layer.Rows rows =
+        isSubtracted(level) ? null : seekLevel(level, true, subject, predicate, object);
     while (rows != null && rows.advance()) {
       int held = stack.links[level].id(rows.graph);
       if (!rows.deleted
