@@ -50,7 +50,8 @@ public enum Fault {
   DECAY,
   MID_ANSWER,
   HANG_UP,
-  MIRRORED_JOIN;
+  MIRRORED_JOIN,
+  RELOAD;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

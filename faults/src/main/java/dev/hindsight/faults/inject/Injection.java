@@ -152,6 +152,10 @@ final class Injection {
       case DECAY -> files().decay();
       case MID_ANSWER -> files().loseCopyAmidAnswers();
       case MIRRORED_JOIN -> new MirroredJoin(operator(), workload, status, random).run();
+      case RELOAD -> {
+        log.accept(fault.label());
+        workload.transfers().reload(random);
+      }
       case HANG_UP -> {
         log.accept(fault.label());
         workload.transfers().abandonLoads(random);

@@ -3,6 +3,7 @@ package dev.hindsight.faults.load;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Roll;
 import java.io.IOException;
@@ -19,6 +20,8 @@ public final class Transfers {
   private static final int LOAD_ENTRIES = 20;
   private static final int MOST_ABANDONED_ENTRIES = 6_000;
   private static final int ABANDONED_LOADS = 8;
+  private static final int RELOADED_ENTRIES = 2_000;
+  private static final int RELOADS = 6;
   private static final int ANSWERS_PER_GATEWAY = 2;
 
   /** Past the rows whose notes a gateway keeps in memory, with more to come than sockets hold. */
@@ -51,6 +54,35 @@ public final class Transfers {
       Change.Range range = freshEntries.apply(random.nextInt(1, MOST_ABANDONED_ENTRIES));
       recorder.abandon(gateways.choose(), new Change.Load(range), random.nextBoolean());
     }
+  }
+
+  /**
+   * Loads entries, then deletes parts of them in bulk and writes those again, so that readers meet
+   * layers which undo one another. Each step needs the last, so it stops at one that is in doubt.
+   */
+  public void reload(SplittableRandom random) throws InterruptedException {
+    Change.Range all = freshEntries.apply(RELOADED_ENTRIES);
+    boolean sure = isAcknowledged(new Change.Load(all));
+    for (int left = RELOADS; sure && left > 0; left--) {
+      int count = random.nextInt(1, random.nextBoolean() ? all.count() : LOAD_ENTRIES);
+      Change.Range part =
+          new Change.Range(all.first() + random.nextInt(all.count() - count), count);
+      boolean asUpdate = count < LOAD_ENTRIES && random.nextBoolean();
+      sure =
+          isAcknowledged(new Change.Unload(part))
+              && isAcknowledged(
+                  asUpdate ? new Change.Swap(part, Change.Range.EMPTY) : new Change.Load(part));
+    }
+    if (sure) {
+      recorder.write(gateways.choose(), new Change.Unload(all), Repeat.UNTIL_ACKNOWLEDGED);
+    }
+  }
+
+  /** It leaves time for the other clients to read the result. */
+  private boolean isAcknowledged(Change change) throws InterruptedException {
+    Write write = recorder.write(gateways.choose(), change, Repeat.UNTIL_ACKNOWLEDGED);
+    Thread.sleep(700);
+    return write.acknowledgement().isPresent();
   }
 
   /** Has each gateway stream long answers, and holds them up midway for the interruption. */
