@@ -76,16 +76,32 @@ final class Escapes {
     while (at < end && replacements[text[at] & 0xff] == null) {
       at++;
     }
+    if (this == XML) {
+      refuseNonCharacters(text, start, at);
+    }
     return at;
+  }
+
+  /** U+FFFE and U+FFFF, which are EF BF BE and EF BF BF. */
+  private static void refuseNonCharacters(byte[] text, int start, int end) {
+    for (int at = start; at + 2 < end; at++) {
+      if (text[at] == (byte) 0xEF && text[at + 1] == (byte) 0xBF && (text[at + 2] & 0xff) >= 0xBE) {
+        throw notInXml(0xFFFE | (text[at + 2] & 1));
+      }
+    }
+  }
+
+  private static HindsightException notInXml(int character) {
+    return new HindsightException(
+        ErrorCode.NOT_ACCEPTABLE,
+        "XML cannot carry the answer's character U+%04X; ask for another format"
+            .formatted(character));
   }
 
   byte[] of(byte character) {
     byte[] replacement = requireNonNull(replacements[character]);
     if (replacement.length == 0) {
-      throw new HindsightException(
-          ErrorCode.NOT_ACCEPTABLE,
-          "XML cannot carry the answer's character U+%04X; ask for another format"
-              .formatted((int) character));
+      throw notInXml(character);
     }
     return replacement;
   }

@@ -1,0 +1,31 @@
+package dev.hindsight.gateway.results;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.core.HindsightException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EscapesTest {
+  private static int plainBytesInXml(int character) {
+    byte[] text = ("a" + Character.toString(character)).getBytes(UTF_8);
+    return Escapes.XML.next(text, 0, text.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0xFFFE, 0xFFFF})
+  void xmlRefusesNonCharactersByName(int character) {
+    assertEquals(
+        "XML cannot carry the answer's character U+%X; ask for another format".formatted(character),
+        assertThrows(HindsightException.class, () -> plainBytesInXml(character)).getMessage());
+  }
+
+  @Test
+  void xmlCarriesTheirNeighbours() {
+    assertEquals(4, plainBytesInXml(0xFFFD));
+    assertEquals(5, plainBytesInXml(0x10000));
+  }
+}
