@@ -153,6 +153,10 @@ Conditional updates had a collapse of their own, which outlasted the cold start 
 went to an update that was about to expire. That lane now refuses by its waiting time. An update too old to be refused keeps its place in the
 lane before, so that a new one is refused for it. At first it kept any place, and a review found that heavy and contended updates could then deadlock.
 
+Seed 4012 then had one refusal of 3,577 take 3.06 s, against the checker's 3 s, and eight other runs had their slowest at 1.8 to 2.5 s. The record
+showed a new loop that read requests up to 2 s late, and only then began their second of waiting. A new loop that has been half a second behind now keeps
+only the requests that it has promised. Doing so on every new loop would refuse a burst of twenty on a healthy gateway.
+
 The sixth seed's scans are in [time-slicing](time-slicing.md#scans-in-a-flood).
 
 ## Surges on 32 cores

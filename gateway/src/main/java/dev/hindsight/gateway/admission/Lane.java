@@ -265,7 +265,15 @@ public final class Lane {
         || now - queues.firstEntry().getValue().element().sinceNanos <= (long) nanos;
   }
 
+  /** Its loop is so slow to read requests that a wait on top would make their refusals late. */
+  private boolean isNewAndStarved(long now) {
+    return pace.total() < FIRST_REQUESTS && width.behindNanos(now) > STANDING_NANOS;
+  }
+
   private boolean hasRoom(Object client, long now) {
+    if (isNewAndStarved(now)) {
+      return false;
+    }
     int room =
         isShedding(now)
             ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
@@ -340,10 +348,11 @@ public final class Lane {
 
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
+    long mostWaitNanos = isNewAndStarved(now) ? 0 : MOST_WAIT_NANOS;
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(ArrayDeque::stream)
-            .filter(each -> !each.promised && now - each.arrivalNanos > MOST_WAIT_NANOS)
+            .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
             .toList();
     stale.forEach(this::release);
     expiring = waiting > 0;

@@ -109,16 +109,30 @@ class LaneTest implements Lane.Clock {
 
   @Test
   void aWaitEndsOnTimeHoweverFarBehindTheLoopIs() {
+    IntStream.range(0, 100).forEach(_ -> lane.enter("a", 0, timeoutNanos).leave());
+
+    assertEquals((double) SECOND, nanosUntilAWaiterIsRefused(96), 100.0 * MILLI);
+  }
+
+  @Test
+  void aNewLoopThatFallsFarBehindLetsNobodyWaitWithoutAPromise() {
+    promptlyAfter(700 * MILLI, () -> arrive("late"));
+    promptlyAfter(700 * MILLI + 1, () -> refused.add("a moment later"));
+
+    assertEquals(SECOND / 2.0, nanosUntilAWaiterIsRefused(Width.LEAST), 100.0 * MILLI);
+    assertEquals(List.of("late", "a moment later"), refused);
+  }
+
+  private double nanosUntilAWaiterIsRefused(int running) {
     lateNanos = 2 * SECOND;
     timeoutNanos = 10 * SECOND;
-    IntStream.range(0, Width.LEAST).forEach(_ -> lane.enter("a", 0, timeoutNanos));
+    IntStream.range(0, running).forEach(_ -> lane.enter("a", 0, timeoutNanos));
     CompletableFuture<Long> refusedNanos =
         lane.enter("a", 0, timeoutNanos)
             .admitted()
             .handle((ticket, _) -> ticket == null ? now : -1);
     run();
-
-    assertEquals(SECOND, refusedNanos.join(), 100.0 * MILLI);
+    return (double) refusedNanos.join();
   }
 
   @Test
