@@ -157,6 +157,9 @@ Seed 4012 then had one refusal of 3,577 take 3.06 s, against the checker's 3 s, 
 showed a new loop that read requests up to 2 s late, and only then began their second of waiting. A new loop that has been half a second behind now keeps
 only the requests that it has promised. Doing so on every new loop would refuse a burst of twenty on a healthy gateway.
 
+In seed 4022 one conditional update of 14,669 ran into its deadline. The cold gateway took 2 to 4 s over any request, and this one
+conflicted and ran again. An update that holds its rivals' turn now wakes ahead of the ready fibers. At most sixteen do.
+
 The sixth seed's scans are in [time-slicing](time-slicing.md#scans-in-a-flood).
 
 ## Surges on 32 cores

@@ -71,14 +71,22 @@ public final class Fiber extends Continuation {
   /** Runs code that waits and does little else, so that it wakes ahead of the ready fibers. */
   public static void promptly(Runnable wait) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      boolean wasPrompt = fiber.isPrompt;
       fiber.isPrompt = true;
       try {
         wait.run();
       } finally {
-        fiber.isPrompt = false;
+        fiber.isPrompt = wasPrompt;
       }
     } else {
       wait.run();
+    }
+  }
+
+  /** From now on wakes the caller ahead of the ready fibers. Only a bounded few may ask. */
+  public static void hurry() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.isPrompt = true;
     }
   }
 

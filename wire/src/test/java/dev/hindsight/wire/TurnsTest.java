@@ -32,6 +32,21 @@ class TurnsTest {
   }
 
   @Test
+  void aHurriedFiberGoesOnWakingAheadOfTheCrowd() {
+    assertOvertakesACrowd(
+        (loop, mark) ->
+            Fiber.start(
+                loop,
+                () -> {
+                  Fiber.hurry();
+                  Fiber.promptly(() -> {});
+                  Fiber.pass();
+                  mark.run();
+                  return mark;
+                }));
+  }
+
+  @Test
   void aStreamOfSmallFibersDoesNotStarveALargerOne() {
     EventLoopGroup loops = Loops.create("turns", 1);
     try {
