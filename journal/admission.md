@@ -160,6 +160,8 @@ only the requests that it has promised. Doing so on every new loop would refuse 
 In seed 4022 one conditional update of 14,669 ran into its deadline. The cold gateway took 2 to 4 s over any request, and this one
 conflicted and ran again. An update that holds its rivals' turn now wakes ahead of the ready fibers. At most sixteen do.
 
+Not mended: in seed 4013 a scan of 4 MB, the very first request to nine new processes on four cores, ran into its 10 s. There was no sign yet on which to refuse it.
+
 The sixth seed's scans are in [time-slicing](time-slicing.md#scans-in-a-flood).
 
 ## Surges on 32 cores
@@ -180,8 +182,9 @@ were served, of a peak of 23,300. Twenty loops instead of fourteen made it worse
 We looked for a sign that tells a client who retries at once from a pool that has fallen behind, and found none. Both reuse each connection at once.
 So only the rate of refusals is limited now, above what five times the peak needs, and a flooded lane holds fewer requests.
 
-The verdict on seed 23, with 8 threads, is in [operations](../docs/operations.md#under-overload). Nothing collapses, but refusals take 116 and 94 ms at p99, and
-the cause is not traced. The only run that met the target at twice the peak differed in three ways: its cluster had been warm for minutes, its driver
+With 8 threads, on seed 23, nothing collapsed, but refusals took 116 and 94 ms at p99. To tell the gateway's share from the driver's, a second run had
+a small client of high priority beside the driver. It saw 27 and 28 ms where the driver saw 42 and 83 ([operations](../docs/operations.md#under-overload)).
+So most of the tail at five times the peak is the driver's own wait, for a core or for one of its connections. The only run that met the target at twice the peak differed in three ways: its cluster had been warm for minutes, its driver
 had 10 threads, and its lanes narrowed from 30 ms. They now narrow from 150 ms, or 40 in a flood, for fuller packets and fewer refusals when cold.
 That choice was not measured by itself. Clients that retry at once are served worse than under the fixed hold: 78% of the peak against 113%, and 61% on three cores.
 
