@@ -37,7 +37,7 @@ the same. Before building it I measured its upper bound, by not waiting for the 
 | Closed loop, queries/s | 7,081 | 7,197 |
 
 The real thing would get less than those 0.4 ms, route each first hop twice, and waste requests whenever a shard has just
-been written. It may still pay where a round trip takes milliseconds.
+been written. Where a round trip takes milliseconds, [a variant pays](scale.md#a-head-start-kept).
 
 ## One connection to each replica for all loops: lost
 

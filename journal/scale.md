@@ -149,8 +149,82 @@ With [merges bounded](prepared-loads.md) (48dd9d5), the same load on the same la
 The other members had 2,200 to 4,000, for reads and Raft. The second way stays, because relays can be added and leaders cannot. The first is still what a cluster without relays does.
 
 On 211 machines the leader was still 97% busy at 1,200 writes a second, and there is no run without this to compare. **It may have made one thing worse.** When the leader was paused at 500 writes a second,
-the members' cores filled and elections recurred for over 20 s; on 118 machines at half that rate, before this change, the same pause failed no query. Every waiting record is offered to member after member,
-now by both its gateway and its relay. That this is the load is our reading of the code. One offer for all waiting records, until a leader is known, is what we would try.
+the members' cores filled and elections recurred for over 20 s; on 118 machines at half that rate, before this change, the same pause failed no query. Every waiting record was offered to member after member,
+by both its gateway and its relay. [That has since been redesigned](ledger-under-load.md).
+
+## Why an idle cluster takes 15 ms
+
+24 machines with 20 million edges: 10 gateways, 3 members, a relay, a planner and 3 cells of 3. A bare TCP round trip took 1.3 to 1.9 ms at the median,
+the same for 16 KB, and 6 to 9 ms for a megabyte. We suspected BBR's pacing, and CUBIC was no different. So the median is just seven or eight trips: the client's,
+two or three for the snapshot, and 3.2 to replicas.
+
+At 150 queries a second a gateway's machine was 36 to 73% busy, and its loop 13 to 24%. It handled 17 packets a query, both ways. At its peak of 490 a second that was
+about 10, and the host stole 12 to 21% of the core. The loop's profile was flat, but for system calls at a fifth. On 240 machines, with nine nodes in a cell and 12 cells,
+a gateway peaked at 225 a second with 22 packets a query: a quarter of its core was the loop, a fifth stolen, and 40% the tunnel and the kernel.
+
+### A head start: kept
+
+[On one machine](round-trips.md) overlapping the snapshot was worth 0.4 ms, and was not built. There we had thought of overlapping only the first hop. Running the whole query
+on the last catalog is simpler, since the result cache can already prove that no commit touched an answer. It was switched on and off every 30 s in one cluster; 20 s each:
+
+| Queries a second | p50 and p99 without, ms | With |
+|---|---|---|
+| 300 | 15.1, 35.6 | 11.4, 32.4 |
+| 1,500 | 16.2, 56.8; 16.3, 57.6 | 12.5, 61.4; 11.7, 45.1 |
+| 2,500 | 18.6, 82.4 | 13.2, 80.9 |
+
+**It takes 4 to 5 ms off the median, and too little off the p99 to be sure of.** 0.7% of head starts were dropped, and 1.5% on 240 machines. Under the cold first load of
+6 billion edges it was 22%, probably by the limit of 500 ms.
+
+### The tail: not solved
+
+A light shape's p99 was 17 ms at 300 a second and 45 at 1,500, on machines under half busy. Loops waited for the core about as long as they ran. We changed the
+threads' scheduling from outside, at 1,500 a second, one run each:
+
+| | p99 without a head start, ms | With |
+|---|---|---|
+| As they are | 59 | 53 |
+| A 0.1 ms slice for the loop | 50 | 50 |
+| Compilers at nice 19 | 63 | 51 |
+| Compilers and ZGC's workers at nice 19 | 49 | 41 |
+
+So the collector sharing the one core is probably part of it. A starved collector stalls allocation just when a node is full, and none of these reached 40 ms, so none was built in.
+
+**Gateways inside replica nodes were not built.** 300 million edges need at least three nodes, so at most a third of the hops would be local, and 80 such cells would each apply every write.
+
+## Six billion edges
+
+A 4 GB replica was thought to hold 45 million edges. Nobody had tried more since merges were bounded. 600 million on 24 machines, 128 million a replica, loaded in 700 s at 90b5e0e with none killed, but
+the fullest kept only 275 MB, and 0.9 GB of each was garbage. A node with only replicas now starts from a soft limit of 192 MiB. After a restart on that, the cluster peaked at 1,430 queries a second, with a p99 of 48 ms at 300.
+
+Then the real thing, on 240 machines at 326d65c, found what the small one had not:
+
+- **The first load was refused.** A gateway confirms a blank ledger with every shard, and had 3 s for 174 cold TLS handshakes. The time now grows with the machines.
+  `bench load` also kept that failure to itself until its other loads had ended.
+- **The last 9 of 22 minutes were mostly linking.** Each load read all of a shard's unmerged dictionaries, and a profile had over half of that in comparisons. Waiting loads now share one pass, and a
+  tournament replaces the heap. What each saves was not measured.
+- **Three replicas were killed**, the two that we looked at with 3.4 GB outside the heap. By the code, a merged shard had been copied into spare memory, which is never given back, and the next shard's tables came on top.
+  Two of the three also held mirrors, which we had not counted: up to 260 million edges. Spare memory now leaves 3 GiB, a load's segments take none, and loads wait while tables are over half the budget.
+
+With those changes three replicas each took 214 million triples in 24 shards, in 549 s. None was killed, and they peaked at 3.2 to 3.5 GB, so the margin is thin. Their largest shard was 42 million, against about 65 million above.
+**The 6 billion were not loaded again.** Memory that no table accounts for stays after merges, and we suspect the C library's small blocks.
+
+We had guessed that paging would limit queries. It was the number of shards: 33 requests for each run, against 9 with 29 shards. And one busy store had only its three nodes.
+
+## 984 machines
+
+Adding the machines took a quarter of an hour, so the cluster ran for under seven minutes, once. It did not work, for one reason: everyone can turn to the five one-core members.
+At the start 950 nodes shook hands with them at once, and the members took a minute to find each other. A member had 3,900 open connections, four for each node, which suggests that
+callers gave up after 5 s of silence and dialled again. Under the first queries the ledger lost its leader, for up to 51 s at a time, while the median machine was a third busy.
+Relays do not prevent this, because a slow relay is a reason to go round it. We would next let a handshake wait, and have gateways and replicas reach members only through relays while any relay answers.
+
+## 48, 120 and 240 machines
+
+The peak is now proportional to the machines, where 211 had been far less efficient than 41 with a tenth of the data. The tail is no better than it was, and at low rates worse; no two commits
+ran on the same machines, so we cannot say why. The members are 60% busy even at 3,000 queries a second, as before.
+
+Pausing the leader at 750 writes a second no longer unsettles the ledger for long, but it had three leaders in 3 s, and writes stalled until the old one came back. We did not find what they waited for. Queries were refused meanwhile,
+probably because drivers' connections and gateways' lanes filled with writes. Two steps of that series were lost, again because a driver that is late skips its step.
 
 ## Rebalancing from history
 
