@@ -108,8 +108,10 @@ On six shared cores the p99 target was missed for a long time, and I blamed the 
   at about 80% of a core. So commit 0c16039 spread a busy shard over its copies for two minutes after a bulk write, and did not count its first two seconds of queueing as congestion.
   That was a wrong guess, or too little: at a lower rate, 2,884 queries were refused. It was removed in 650ac78.
 
-The refusals after a delete remain, and their cause is not proved. At full rate, that cost would need two to three cores, and the three copies have one loop each. Not tried: more loops for
-a replica, and cancelling a delete against its load before it commits. The runs on 32 cores are in [the manual](../docs/learning.md#measured).
+The cost itself was the thing to mend. With 27 of a subject's 30 triples deleted and not yet merged, a probe took 10 µs, against 0.3 before the delete: each
+deleted row was looked up twice in the newer segment, whose own rows were then read as well. All segments have one order, so a cursor now walks the delete beside the
+rows that it hides, and the probe takes 3 to 4.5 µs. My first version kept comparing with that cursor's last row after its end, and the model test caught it: the predicate had moved on.
+Two runs since refused nothing after the delete, one of them at the cluster's whole peak, where the load before it did cause refusals. The runs on 32 cores are in [the manual](../docs/learning.md#measured).
 
 ## Calibration, and where the gain went
 
