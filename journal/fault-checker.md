@@ -160,6 +160,28 @@ Two bugs were planted in 80031e9, for paths that were new. A join on a mirror th
 spoiled 12 answers in two episodes of `mirrored-join`, and no other shape noticed. A head start that is kept without
 being validated spoiled 134 answers in 25 s.
 
+## The second two hours
+
+[The manual](../docs/promises.md#results) has the totals. Every run had `--duration 8m --loop-disks --faketime`.
+
+| Seeds | Faults | Cluster | Failed checks |
+|---|---|---|---|
+| 4001, 4002, 4003 | Network and disks; outages, floods and network; drawn from all | 7 nodes with a relay; 6; 5 with a relay | |
+| 4011, 4012, 4013 | Changes while serving | 6 nodes; a process a role, with relays; five replicas | 4012: 1 Quick. 4013: 1 Available |
+| 4021, 4022, 4023 | Samples; planners and misleading; network and mirrored joins | A process a role; the last two with relays | 4022: 1 Writable |
+| 4031, 4032, 4033 | Disks and decay; network and disks; decay, long answers and mirrored joins | Reads from disk; three cells with relays; reads from disk | |
+| 4041, 4042, 4043 | Outages and floods; network and disks; those together | Relays; five replicas; 3 nodes | |
+| 4051, 4052, 4055 | Network and disks; long pauses and outages; disks and decay. All with `reload`. | A process a role, with relays; 6 nodes with a relay; reads from disk | 4055: 4 Writable |
+
+In the first five rows, the third seed ran on 32d81db and the others on 805131b. The last row, and one unchanged repeat each of 4012 and 4022, ran on 25d9ccf.
+Those two had failed by one request each, so a repeat that passes says little about their fixes.
+
+The seeds of the first two hours that had failed on a cold or flooded gateway (2003, 2011, 2012, 2021, 2022, 2042, 2043), and 3002, each
+passed one unchanged repeat on a commit from 78c73fc on, under the stricter checks.
+
+In 4055 `slow-disk` met the member that had just become the ledger's leader. Writes on both gateways took as long as each freeze, blind ones
+too, while queries went on. So a leader seems to keep its post, and to hold commits up, while its own log cannot be synced. No remedy has been tried.
+
 ## Failures with relays
 
 One run of `LedgerLoad` with seven relays [had 1,566 failures](scale.md#relays), at a load average of 126, and kept no causes.
