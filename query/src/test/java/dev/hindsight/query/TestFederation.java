@@ -263,11 +263,6 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   @Override
-  public void tell(String node, Service service, byte[] request) {
-    call(node, service, request, 0);
-  }
-
-  @Override
   public void serve(Service service, Handler handler) {
     handlers.put(service, handler);
   }
