@@ -23,6 +23,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster implements AutoCloseable {
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  private static final Pattern LEADER = Pattern.compile("(?m)^(\\S+)[ 0-9]+leader$");
+  private static final int LEADER_TRIES = 10;
 
   private final Path folder;
   private final @Nullable Path faketime;
@@ -107,6 +111,18 @@ public final class Cluster implements AutoCloseable {
       }
     }
     return status;
+  }
+
+  /** The member that says that it leads. It waits out an election. */
+  public String ledgerLeader() throws IOException, InterruptedException {
+    for (int tries = 0; tries < LEADER_TRIES; tries++) {
+      Matcher leader = LEADER.matcher(command("ledger-status"));
+      if (leader.find()) {
+        return leader.group(1);
+      }
+      Thread.sleep(500);
+    }
+    throw new IOException("the ledger has no leader");
   }
 
   /** A process that has ended has no command, even before its parent collects it. */

@@ -51,7 +51,8 @@ public enum Fault {
   MID_ANSWER,
   HANG_UP,
   MIRRORED_JOIN,
-  RELOAD;
+  RELOAD,
+  SLOW_LEADER;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {
@@ -59,7 +60,7 @@ public enum Fault {
   }
 
   public boolean needsLoopDisks() {
-    return this == FULL_DISK || this == SLOW_DISK || this == POWER_CUT;
+    return this == FULL_DISK || this == SLOW_DISK || this == SLOW_LEADER || this == POWER_CUT;
   }
 
   /**

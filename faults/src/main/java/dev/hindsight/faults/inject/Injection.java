@@ -114,8 +114,9 @@ final class Injection {
         disk.fill(true);
         cures.add(() -> disk.fill(false));
       }
-      case SLOW_DISK -> {
-        LoopDisk disk = cluster.disk(hit(fault, victim()));
+      case SLOW_DISK, SLOW_LEADER -> {
+        LoopDisk disk =
+            cluster.disk(hit(fault, fault == Fault.SLOW_DISK ? victim() : cluster.ledgerLeader()));
         for (int stall = 0; stall < 4; stall++) {
           disk.freeze(true);
           Thread.sleep(random.nextInt(200, 4000));
