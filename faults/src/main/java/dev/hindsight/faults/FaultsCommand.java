@@ -8,6 +8,7 @@ import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.inject.Fault;
 import dev.hindsight.faults.inject.Nemesis;
 import dev.hindsight.faults.load.Backups;
+import dev.hindsight.faults.load.Client;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Workload;
 import dev.hindsight.faults.report.RunFiles;
@@ -62,6 +63,13 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(names = "--writes", description = "Small writes a second.")
   private int writes = 40;
+
+  @Option(
+      names = "--clients",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Further clients to run and check: graphs, tokens, cancels.")
+  private @Nullable List<Client> clients;
 
   @Option(names = "--out", description = "A new folder for the cluster, report and timeline.")
   private @Nullable Path out;
@@ -160,7 +168,10 @@ public final class FaultsCommand implements Callable<Integer> {
           possible.containsKey(name),
           "'%s' is not one of %s; --loop-disks, --faketime and --nodes 0 add more"
               .formatted(name, possible.keySet()));
-      kinds.add(possible.get(name));
+      // Beyond the fault model, so only on request.
+      if (faults != null || possible.get(name) != Fault.LOST_LEDGER) {
+        kinds.add(possible.get(name));
+      }
     }
     return kinds;
   }
@@ -208,7 +219,7 @@ public final class FaultsCommand implements Callable<Integer> {
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
         Workload workload = new Workload(gateways, stores, clock, seed)) {
-      workload.start(reads, writes);
+      workload.start(reads, writes, clients == null ? List.of() : clients);
       System.out.println("The load has begun.");
       if (cluster == null) {
         Thread.sleep(duration);

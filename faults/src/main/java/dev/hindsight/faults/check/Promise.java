@@ -15,6 +15,9 @@ public enum Promise {
   WRITABLE("losing a minority fails no write"),
   RECOVERS("the cluster recovers by itself"),
   BACKUP("a backup holds, and restores, exactly one fresh version, or does not look complete"),
+  TOKEN_KEPT("a token works on every gateway from when it is made until it is revoked"),
+  REVOKED("a revoked token never works again"),
+  CANCELLED("I11: a query that is cancelled, or loses its client, stops"),
   PLANS("P4: settled plans are no slower than the baseline");
 
   private final String statement;

@@ -1,6 +1,5 @@
 package dev.hindsight.faults.check;
 
-import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Write;
@@ -33,15 +32,15 @@ final class Receipts {
         }
       }
     }
-    history.writes().stream().filter(this::covers).forEach(write -> check(write, verdict));
+    history.writes().forEach(write -> check(write, verdict));
   }
 
   private void check(Write write, Verdict verdict) {
     int times = byWrite.getOrDefault(write.id(), List.of()).size();
     Supplier<String> evidence = () -> write.describe() + " left " + times + " receipts";
-    if (write.acknowledgement().isPresent()) {
+    if (covers(write) && write.acknowledgement().isPresent()) {
       verdict.expect(Promise.DURABLE, times > 0, evidence);
-    } else if (write.firstChance().isEmpty()) {
+    } else if (covers(write) && write.firstChance().isEmpty()) {
       verdict.expect(Promise.NOT_APPLIED, times == 0, evidence);
     }
     long versions =
@@ -59,7 +58,7 @@ final class Receipts {
   }
 
   private boolean covers(Write write) {
-    return complete && !(write.change() instanceof Change.Unload);
+    return complete && write.change().leavesReceipt();
   }
 
   boolean ruleOut(Write write) {

@@ -1,11 +1,13 @@
 package dev.hindsight.faults.check;
 
 import dev.hindsight.faults.history.Backup;
+import dev.hindsight.faults.history.Cancellation;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Forks;
 import java.util.List;
@@ -24,6 +26,8 @@ record Service(History history, Verdict verdict) {
       write.attempts().forEach(attempt -> check(write.change(), attempt));
     }
     history.backups().forEach(this::check);
+    history.tokenRequests().forEach(this::check);
+    history.cancellations().forEach(this::check);
     for (Episode episode : history.episodes()) {
       verdict.expect(
           Promise.RECOVERS,
@@ -107,13 +111,48 @@ record Service(History history, Verdict verdict) {
     }
   }
 
+  /** Whether it was right not to know the token is for {@link Tokens} to say. */
+  private void check(TokenRequest request) {
+    Exchange exchange = request.exchange();
+    if (exchange.status() == 401 || request.confirmsRevocation()) {
+      return;
+    }
+    boolean isQuery = request.verb() == TokenRequest.Verb.QUERY;
+    // A change of tokens that fails need not name an outcome, and is then in doubt.
+    boolean needsNoOutcome = isQuery || (!request.presentsToken() && exchange.outcome().isEmpty());
+    check(exchange, needsNoOutcome, Exchange.DEADLINE_SECONDS);
+    if (metHealthyGateway(exchange) && mustBeServed(exchange, history.stores())) {
+      verdict.expect(
+          isQuery ? Promise.AVAILABLE : Promise.WRITABLE,
+          exchange.succeeded() || exchange.overloaded(),
+          evidence(request.verb() + " of token " + request.token(), exchange));
+    }
+  }
+
+  private void check(Cancellation cancellation) {
+    Exchange listing = cancellation.listing();
+    Exchange query = cancellation.query();
+    if (wasHealthy(listing.gateway(), cancellation.start(), listing.end())) {
+      boolean told = cancellation.hungUp() || (query != null && query.status() >= 400);
+      verdict.expect(
+          Promise.CANCELLED,
+          told && !cancellation.stillListed(),
+          evidence(cancellation.toString(), listing));
+    }
+  }
+
   private List<Episode> during(Exchange exchange) {
     return history.episodes().stream().filter(episode -> episode.overlaps(exchange)).toList();
   }
 
   private boolean metHealthyGateway(Exchange exchange) {
+    return wasHealthy(exchange.gateway(), exchange.start(), exchange.end());
+  }
+
+  private boolean wasHealthy(int gateway, long from, long to) {
     return history.faultsKnown()
-        && during(exchange).stream().noneMatch(e -> e.gateways().contains(exchange.gateway()));
+        && history.episodes().stream()
+            .noneMatch(e -> e.overlaps(from, to) && e.gateways().contains(gateway));
   }
 
   private boolean mustBeServed(Exchange exchange, List<String> stores) {

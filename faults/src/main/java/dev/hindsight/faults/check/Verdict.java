@@ -22,6 +22,7 @@ public final class Verdict {
     horizon.check(history, verdict);
     new Replay(history, receipts, horizon, verdict).check();
     new Service(history, verdict).check();
+    new Tokens(history, verdict).check();
     Plans.check(history, verdict);
     return verdict;
   }

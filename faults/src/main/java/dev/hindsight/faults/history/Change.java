@@ -4,18 +4,46 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 
 /** What a write asks for. */
 public sealed interface Change {
-  /** Whether it is sent to {@code /load}. */
+  /** Whether it is sent as RDF, to be loaded. */
   @JsonIgnore
   default boolean isBulk() {
     return this instanceof Load
         || this instanceof Unload
         || this instanceof LoadFixtures
-        || this instanceof LoadRoll;
+        || this instanceof LoadRoll
+        || (this instanceof Graph graph && graph.method() != Graph.Method.DELETE);
+  }
+
+  /** A bulk delete has no room for one, and a graph's would go with the next PUT. */
+  default boolean leavesReceipt() {
+    return !(this instanceof Unload || this instanceof Graph);
   }
 
   /** Entries with consecutive numbers, which are added together and removed together. */
   record Range(long first, int count) {
     public static final Range EMPTY = new Range(0, 0);
+  }
+
+  /** What a named graph holds: triples with consecutive numbers, and some with blank nodes. */
+  record Contents(long first, int count, int blanks) {
+    public static final Contents NONE = new Contents(0, 0, 0);
+  }
+
+  /** A write by the Graph Store Protocol. */
+  record Graph(Method method, int graph, Contents before, Contents after) implements Change {
+    /** As in HTTP. */
+    public enum Method {
+      PUT,
+      POST,
+      DELETE
+    }
+
+    /** What the request's body holds. */
+    public Contents sent() {
+      return method == Method.POST
+          ? new Contents(before.first() + before.count(), after.count() - before.count(), 1)
+          : after;
+    }
   }
 
   /** Writes the labels and the opening balances. */
@@ -33,7 +61,7 @@ public sealed interface Change {
   /** A bulk load. */
   record Load(Range added) implements Change {}
 
-  /** A bulk delete. It alone can leave no receipt. */
+  /** A bulk delete. */
   record Unload(Range removed) implements Change {}
 
   /** Moves the amount if the first account holds it. */

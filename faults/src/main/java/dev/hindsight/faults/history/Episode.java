@@ -23,9 +23,13 @@ public record Episode(
     Set<Integer> gateways,
     List<String> problems) {
 
-  /** An episode that was never recovered from has no end. */
   public boolean overlaps(Exchange exchange) {
-    return exchange.end() >= start && (exchange.start() <= recovered || !problems.isEmpty());
+    return overlaps(exchange.start(), exchange.end());
+  }
+
+  /** An episode that was never recovered from has no end. */
+  public boolean overlaps(long from, long to) {
+    return to >= start && (from <= recovered || !problems.isEmpty());
   }
 
   /** The longest time in it during which none of these succeeded. */
@@ -48,6 +52,10 @@ public record Episode(
 
   public boolean splitsAShard() {
     return faults.stream().anyMatch(fault -> fault.startsWith("cluster split "));
+  }
+
+  public boolean rebuildsLedger() {
+    return faults.contains("cluster ledger-rebuild");
   }
 
   public String describe() {

@@ -37,7 +37,7 @@ public record Exchange(
   public static final String OUTCOME_UNKNOWN = "WRITE_OUTCOME_UNKNOWN";
 
   public boolean succeeded() {
-    return status == 200;
+    return status == 200 || status == 201;
   }
 
   public boolean overloaded() {

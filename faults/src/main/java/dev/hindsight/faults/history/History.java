@@ -15,13 +15,25 @@ public record History(
     List<Read> reads,
     List<Write> writes,
     List<Backup> backups,
+    List<TokenRequest> tokenRequests,
+    List<Cancellation> cancellations,
     boolean faultsKnown,
     List<Episode> episodes,
     @Nullable List<String> receipts,
     long end) {
 
   public History with(List<Backup> taken) {
-    return new History(stores, reads, writes, taken, faultsKnown, episodes, receipts, end);
+    return new History(
+        stores,
+        reads,
+        writes,
+        taken,
+        tokenRequests,
+        cancellations,
+        faultsKnown,
+        episodes,
+        receipts,
+        end);
   }
 
   public Stream<Exchange> queries() {

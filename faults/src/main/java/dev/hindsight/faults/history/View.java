@@ -29,7 +29,11 @@ public record View(Shape shape, long key) {
     /** The number of tags on a bunch of items, most of which the second store only repeats. */
     TAGS,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
-    ROLL
+    ROLL,
+    /** The triples of one named graph. */
+    GRAPH,
+    /** The same by the Graph Store Protocol. */
+    GRAPH_GET
   }
 
   public static final View SCAN = new View(Shape.SCAN, 0);

@@ -52,7 +52,8 @@ public enum Fault {
   HANG_UP,
   MIRRORED_JOIN,
   RELOAD,
-  SLOW_LEADER;
+  SLOW_LEADER,
+  LOST_LEDGER;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -67,11 +68,8 @@ final class Injection {
         // Long enough to test P4 without them, unless that would only test a dead cluster.
         Thread.sleep(Duration.ofSeconds(outage() ? 0 : 80));
       }
-      case LEDGER_DOWN -> {
-        List<String> members = shuffled(status.withRole("ledger"));
-        int count = random.nextInt(members.size() / 2 + 1, members.size() + 1);
-        kill(fault, members.subList(0, count));
-      }
+      case LEDGER_DOWN -> kill(fault, mostOfTheLedger());
+      case LOST_LEDGER -> loseLedger();
       case STORE_DOWN -> {
         String store = any(status.shards()).store();
         kill(fault, status.names(n -> n.shards().stream().anyMatch(s -> s.store().equals(store))));
@@ -222,6 +220,31 @@ final class Injection {
     hit(fault, nodes, "");
     cluster.kill(nodes);
     cures.addFirst(() -> cluster.start(nodes));
+  }
+
+  private List<String> mostOfTheLedger() {
+    List<String> members = shuffled(status.withRole("ledger"));
+    return members.subList(0, random.nextInt(members.size() / 2 + 1, members.size() + 1));
+  }
+
+  /** Beyond the fault model. A rebuild may forget recent keys, so no write is repeated over it. */
+  private void loseLedger() throws IOException, InterruptedException {
+    List<String> lost = mostOfTheLedger();
+    Lock noRepeats = workload.noRepeats();
+    noRepeats.lock();
+    try {
+      kill(Fault.LOST_LEDGER, lost);
+      for (String member : lost) {
+        new NodeFolder(cluster.files(member).path().resolve("ledger")).empty();
+      }
+      cluster.start(lost);
+      // Clients meet the empty members, once those listen.
+      Nemesis.await(cluster, node -> !node.state().equals("unreachable"));
+      Thread.sleep(random.nextInt(5000));
+      operator().run("ledger-rebuild");
+    } finally {
+      noRepeats.unlock();
+    }
   }
 
   /** Two sides that cannot hear each other, with perhaps one node that hears both. */

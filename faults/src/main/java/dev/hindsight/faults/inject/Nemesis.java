@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Runs episodes of faults one after another, and waits for the cluster to recover from each. */
 public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintStream progress) {
@@ -138,13 +139,18 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
   }
 
   static void awaitReady(Cluster cluster) throws IOException, InterruptedException {
+    await(cluster, node -> node.state().equals("ready"));
+  }
+
+  static void await(Cluster cluster, Predicate<Status.Node> wanted)
+      throws IOException, InterruptedException {
     long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
     while (true) {
       Status status = cluster.status();
       requireRunning(status);
       List<String> waiting =
           status.nodes().stream()
-              .filter(node -> !node.state().equals("ready"))
+              .filter(wanted.negate())
               .map(node -> node.name() + " is " + node.state() + " " + node.waitingFor())
               .toList();
       if (waiting.isEmpty()) {

@@ -51,6 +51,21 @@ public final class Gateways implements AutoCloseable {
     void accept(String line) throws InterruptedException;
   }
 
+  /**
+   * What to send.
+   *
+   * @param target the path and parameters, ending with ? or &amp;
+   * @param headers names and values
+   */
+  record Request(String method, String target, List<String> headers, String body) {
+    /** Tokens and running queries are not data, and their responses name no version. */
+    boolean isAboutData() {
+      return !target.startsWith("/tokens") && !target.startsWith("/queries");
+    }
+  }
+
+  record Text(Exchange exchange, String body) {}
+
   record Reply(Exchange exchange, String planSource) {}
 
   private record Target(URI address, AtomicInteger inFlight) {}
@@ -128,31 +143,32 @@ public final class Gateways implements AutoCloseable {
         .orElse(choices.getFirst());
   }
 
-  /**
-   * Sends one request.
-   *
-   * @param target the path and parameters, ending with ? or &amp;
-   * @param headers names and values
-   */
-  Reply post(
-      int gateway,
-      String target,
-      int deadlineSeconds,
-      List<String> headers,
-      String body,
-      Lines lines)
+  /** Sends a request about tokens or running queries. */
+  Text manage(int gateway, String method, String path, String json) throws InterruptedException {
+    List<String> lines = new CopyOnWriteArrayList<>();
+    Request request =
+        new Request(method, path + "?", List.of("Content-Type", "application/json"), json);
+    return new Text(
+        send(gateway, request, Exchange.DEADLINE_SECONDS, lines::add).exchange(),
+        String.join("\n", lines));
+  }
+
+  /** Sends one request. An interrupt closes its connection. */
+  Reply send(int gateway, Request request, int deadlineSeconds, Lines lines)
       throws InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(address(gateway).resolve(target + "timeout=" + deadlineSeconds))
-            .headers(headers.toArray(String[]::new))
-            .POST(HttpRequest.BodyPublishers.ofString(body));
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+    URI uri = address(gateway).resolve(request.target() + "timeout=" + deadlineSeconds);
+    HttpRequest.Builder http =
+        HttpRequest.newBuilder(uri)
+            .headers(request.headers().toArray(String[]::new))
+            .method(request.method(), HttpRequest.BodyPublishers.ofString(request.body()));
+    if (token != null && !request.headers().contains("Authorization")) {
+      http.header("Authorization", "Bearer " + token);
     }
     AtomicInteger inFlight = targets.get(gateway).inFlight();
     inFlight.incrementAndGet();
     long start = clock.micros();
-    Future<Reply> reply = threads.submit(() -> exchange(request.build(), start, gateway, lines));
+    Future<Reply> reply =
+        threads.submit(() -> exchange(request, http.build(), start, gateway, lines));
     try {
       return reply.get(2L * deadlineSeconds, TimeUnit.SECONDS);
     } catch (TimeoutException silence) {
@@ -196,18 +212,25 @@ public final class Gateways implements AutoCloseable {
     }
   }
 
-  private Reply exchange(HttpRequest request, long start, int gateway, Lines lines)
+  private Reply exchange(Request request, HttpRequest http, long start, int gateway, Lines lines)
       throws IOException, InterruptedException {
     HttpResponse<InputStream> response =
-        client.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        client.send(http, HttpResponse.BodyHandlers.ofInputStream());
     Function<String, String> header = name -> response.headers().firstValue(name).orElse("");
     int status = response.statusCode();
     try (var body = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
-      if (status == 200) {
+      // A graph that holds no triple does not exist.
+      if (status == 404 && request.isAboutData() && request.method().equals("GET")) {
+        long version = Long.parseLong(header.apply("Hindsight-Version"));
+        return new Reply(
+            new Exchange(start, clock.micros(), gateway, 200, "", "", "", version), "");
+      }
+      if (status == 200 || status == 201) {
         for (String line = body.readLine(); line != null; line = body.readLine()) {
           lines.accept(line);
         }
-        long version = Long.parseLong(header.apply("Hindsight-Version"));
+        long version =
+            request.isAboutData() ? Long.parseLong(header.apply("Hindsight-Version")) : 0;
         return new Reply(
             new Exchange(start, clock.micros(), gateway, status, "", "", "", version),
             header.apply("Hindsight-Plan-Source"));

@@ -9,6 +9,7 @@ import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.load.Gateways.Request;
 import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Requests;
 import java.io.IOException;
@@ -16,10 +17,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single reads and writes, from any thread, and keeps the record of all. */
@@ -28,12 +34,19 @@ final class Recorder {
   private static final int ROWS_BEFORE_DAWDLING = 500;
   private static final List<String> QUERY_HEADERS =
       List.of("Content-Type", "application/sparql-query", "Accept", "text/csv");
+  private static final List<String> GRAPH_HEADERS = List.of("Accept", "application/n-triples");
 
   /** When a write is sent again. */
   enum Repeat {
     NEVER,
     UNTIL_ACKNOWLEDGED,
-    ALSO_AFTER_ACKNOWLEDGED
+    ALSO_AFTER_ACKNOWLEDGED;
+
+    static Repeat any(SplittableRandom random) {
+      return random.nextBoolean()
+          ? NEVER
+          : random.nextInt(4) > 0 ? UNTIL_ACKNOWLEDGED : ALSO_AFTER_ACKNOWLEDGED;
+    }
   }
 
   /** Holds a reader up. */
@@ -46,6 +59,9 @@ final class Recorder {
   private final AtomicLong writeIds = new AtomicLong();
   private final Collection<Read> reads = new ConcurrentLinkedQueue<>();
   private final Collection<Write> writes = new ConcurrentLinkedQueue<>();
+
+  /** Each write that may be repeated holds it for reading. */
+  private final ReadWriteLock repeats = new ReentrantReadWriteLock(true);
 
   Recorder(Gateways gateways, Requests requests) {
     this.gateways = gateways;
@@ -72,18 +88,21 @@ final class Recorder {
           case UNCACHED -> "/sparql?cache=off&";
           case BASELINE -> "/sparql?cache=off&planner=baseline&";
         };
+    boolean isGet = view.shape() == View.Shape.GRAPH_GET;
+    Request request =
+        isGet
+            ? new Request("GET", requests.graphTarget(view.key(), false), GRAPH_HEADERS, "")
+            : new Request("POST", target, QUERY_HEADERS, requests.query(view));
     AtomicReference<Digest> answer = new AtomicReference<>(Digest.NONE);
     AtomicLong lines = new AtomicLong();
     Gateways.Reply reply =
-        gateways.post(
+        gateways.send(
             gateway,
-            target,
+            request,
             view.deadlineSeconds(),
-            QUERY_HEADERS,
-            requests.query(view),
             line -> {
               long number = lines.getAndIncrement();
-              if (number > 0) {
+              if (number > 0 || isGet) {
                 Digest row = Effects.ofRow(view, line.replace(requests.prefix(), ""));
                 answer.accumulateAndGet(row, Digest::plus);
               }
@@ -95,25 +114,47 @@ final class Recorder {
     return read;
   }
 
+  /** Once it has been taken, and until it is released, no write is repeated or waits to be. */
+  Lock noRepeats() {
+    return repeats.writeLock();
+  }
+
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
-    long id = writeIds.incrementAndGet();
-    String target =
-        change instanceof Change.Unload
-            ? "/load?delete=true&"
-            : change.isBulk() ? "/load?" : "/update?";
+    if (repeat == Repeat.NEVER || !repeats.readLock().tryLock(0, TimeUnit.SECONDS)) {
+      return send(firstGateway, change, Repeat.NEVER);
+    }
+    try {
+      return send(firstGateway, change, repeat);
+    } finally {
+      repeats.readLock().unlock();
+    }
+  }
+
+  private Request request(long id, Change change, Repeat repeat) {
+    String method = "POST";
+    String target = change.isBulk() ? "/load?" : "/update?";
     String type = change.isBulk() ? "application/n-quads" : "application/sparql-update";
+    if (change instanceof Change.Unload) {
+      target += "delete=true&";
+    } else if (change instanceof Change.Graph graph) {
+      method = graph.method().name();
+      target = requests.graphTarget(graph.graph(), change.isBulk());
+      type = "application/n-triples";
+    }
     List<String> headers = new ArrayList<>(List.of("Content-Type", type));
     if (repeat != Repeat.NEVER) {
       headers.addAll(List.of("Idempotency-Key", requests.prefix() + id));
     }
-    String body = requests.body(id, change);
+    return new Request(method, target, headers, requests.body(id, change));
+  }
+
+  private Write send(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
+    long id = writeIds.incrementAndGet();
+    Request request = request(id, change, repeat);
     List<Exchange> attempts = new ArrayList<>();
     int acknowledgementsWanted = repeat == Repeat.ALSO_AFTER_ACKNOWLEDGED ? 2 : 1;
     for (int gateway = firstGateway; ; gateway = gateways.choose()) {
-      attempts.add(
-          gateways
-              .post(gateway, target, Exchange.DEADLINE_SECONDS, headers, body, _ -> {})
-              .exchange());
+      attempts.add(gateways.send(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {}).exchange());
       if (repeat == Repeat.NEVER
           || attempts.size() == MAX_ATTEMPTS
           || attempts.stream().filter(Exchange::succeeded).count() == acknowledgementsWanted) {
@@ -143,15 +184,8 @@ final class Recorder {
   /** Every receipt, or null if the query fails. */
   @Nullable List<String> receipts(int gateway) throws InterruptedException {
     Collection<String> lines = new ConcurrentLinkedQueue<>();
-    String query = requests.receipts();
-    Gateways.Reply reply =
-        gateways.post(
-            gateway,
-            "/sparql?cache=off&",
-            Exchange.DEADLINE_SECONDS,
-            QUERY_HEADERS,
-            query,
-            lines::add);
+    Request query = new Request("POST", "/sparql?cache=off&", QUERY_HEADERS, requests.receipts());
+    Gateways.Reply reply = gateways.send(gateway, query, Exchange.DEADLINE_SECONDS, lines::add);
     return reply.exchange().succeeded() ? lines.stream().skip(1).toList() : null;
   }
 

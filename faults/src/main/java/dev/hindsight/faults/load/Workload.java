@@ -33,6 +33,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 
 /** The open-loop mix of reads and writes. */
@@ -54,6 +55,9 @@ public final class Workload implements AutoCloseable {
   private final Recorder recorder;
   private final Transfers transfers;
   private final Pairs pairs;
+  private final GraphClient graphs;
+  private final TokenClient tokens;
+  private final CancelClient cancels;
   private final RunClock clock;
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -75,11 +79,14 @@ public final class Workload implements AutoCloseable {
     recorder = new Recorder(gateways, requests);
     transfers = new Transfers(gateways, recorder, this::fresh);
     pairs = new Pairs(gateways, recorder);
+    graphs = new GraphClient(gateways, recorder);
+    tokens = new TokenClient(gateways, requests);
+    cancels = new CancelClient(gateways, requests, clock);
     seeds = new SplittableRandom(seed);
   }
 
   /** Writes the first data, and starts the streams of requests. */
-  public void start(double readsPerSecond, double writesPerSecond)
+  public void start(double readsPerSecond, double writesPerSecond, List<Client> others)
       throws IOException, InterruptedException {
     for (Change change :
         List.of(
@@ -96,6 +103,16 @@ public final class Workload implements AutoCloseable {
     }
     stream(readsPerSecond / 8, random -> fork(Shape.FORK, random));
     stream(1, random -> fork(Shape.RARE_FORK, random));
+    if (others.contains(Client.GRAPHS)) {
+      stream(1, random -> () -> graphs.write(random));
+      stream(4, random -> () -> graphs.read(random));
+    }
+    if (others.contains(Client.TOKENS)) {
+      stream(0.5, random -> () -> tokens.step(random));
+    }
+    if (others.contains(Client.CANCELS)) {
+      stream(0.25, random -> () -> cancels.step(random));
+    }
   }
 
   private void stream(double perSecond, Function<SplittableRandom, Callable<?>> next) {
@@ -193,6 +210,11 @@ public final class Workload implements AutoCloseable {
     return pairs;
   }
 
+  /** While it is held, no write is sent a second time. */
+  public Lock noRepeats() {
+    return recorder.noRepeats();
+  }
+
   public Requests requests() {
     return requests;
   }
@@ -223,10 +245,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private Callable<?> send(Change change, SplittableRandom random) {
-    Repeat repeat =
-        random.nextBoolean()
-            ? Repeat.NEVER
-            : random.nextInt(4) > 0 ? Repeat.UNTIL_ACKNOWLEDGED : Repeat.ALSO_AFTER_ACKNOWLEDGED;
+    Repeat repeat = Repeat.any(random);
     return () -> {
       Write write = recorder.write(gateways.choose(), change, repeat);
       if (write.acknowledgement().isPresent()) {
@@ -309,6 +328,7 @@ public final class Workload implements AutoCloseable {
     }
     threads.close();
     Deque<View> unread = new ArrayDeque<>(Entries.everything());
+    unread.addAll(graphs.everything());
     List<String> receipts = null;
     long giveUp = clock.micros() + LAST_READ_MICROS;
     for (int round = 0; receipts == null && clock.micros() < giveUp; round++) {
@@ -326,6 +346,8 @@ public final class Workload implements AutoCloseable {
         recorder.reads(),
         recorder.writes(),
         List.of(),
+        tokens.finish(receipts != null),
+        cancels.cancellations(),
         faultsKnown,
         episodes,
         receipts,

@@ -57,6 +57,11 @@ public final class Effects {
       case Change.Increment(int counter) -> effects.credit(counter, 1);
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));
       case Change.Audit _ -> {}
+      case Change.Graph(_, int graph, Change.Contents before, Change.Contents after) -> {
+        Digest difference = Graphs.rows(after).minus(Graphs.rows(before));
+        effects.add(new View(Shape.GRAPH, graph), difference);
+        effects.add(new View(Shape.GRAPH_GET, graph), difference);
+      }
     }
     return effects.views;
   }
@@ -75,6 +80,7 @@ public final class Effects {
           Change.Pair _,
           Change.Swap _,
           Change.Load _,
+          Change.Graph _,
           Change.Unload _ ->
           List.of();
     };
@@ -85,6 +91,7 @@ public final class Effects {
     return switch (view.shape()) {
       case JOIN, PARTS, ENTRY, SCAN, ROLL, PAIRS -> Digest.ofRow(row);
       case COUNT, COUNT_EXISTS, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
+      case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case BALANCES -> {
         int comma = row.indexOf(',');
         long value = Long.parseLong(row.substring(comma + 1));

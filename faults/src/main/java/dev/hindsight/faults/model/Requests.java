@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The text of queries and writes. Every write but a bulk delete also inserts a receipt: a fresh
- * blank node with the write's id and the values that it read. A write applied twice leaves two.
+ * The text of queries and writes. Nearly every write also inserts a receipt: a fresh blank node
+ * with the write's id and the values that it read. A write applied twice leaves two.
  */
 public final class Requests {
   private record Quad(String store, String triple) {}
@@ -66,6 +66,8 @@ public final class Requests {
       case CELL ->
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
       case TAGS -> expand(Tags.query(key));
+      case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
+      case GRAPH_GET -> "";
       case ROLL -> expand(Roll.QUERY);
       case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
       case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));
@@ -76,7 +78,34 @@ public final class Requests {
     return expand("SELECT ?text {?receipt <~receipt> ?text}");
   }
 
-  /** A SPARQL update, or N-Quads for a bulk load or delete. */
+  /** The path and parameters that name a graph, and give it a home if it is new. */
+  public String graphTarget(long graph, boolean withHome) {
+    String home = "store=" + firstStores.get((int) (graph % firstStores.size())) + "&";
+    return expand("/data?graph=~graph/" + graph + "&" + (withHome ? home : ""));
+  }
+
+  public String tokenName(long token) {
+    return "faults-%x-%d".formatted(prefix.hashCode(), token);
+  }
+
+  public String tokenQuery() {
+    return expand("SELECT ?label {<~source/1> <~label> ?label}");
+  }
+
+  public String tokenUpdate(long token) {
+    return expand("INSERT DATA " + block(List.of(quad(0, "<~token/" + token + "> <~wrote> 1"))));
+  }
+
+  /** Over a million million rows, of which none passes the filter. */
+  public String endless(String mark) {
+    return expand(
+        """
+        SELECT (COUNT(*) AS ?n) {?a <~cites> ?x. ?b <~cites> ?y. ?c <~cites> ?z
+          FILTER(CONCAT(STR(?x), STR(?y), STR(?z)) = "%s")}"""
+            .formatted(mark));
+  }
+
+  /** A SPARQL update, N-Quads for a bulk load or delete, or N-Triples for a graph. */
   public String body(long id, Change change) {
     String home = home(id);
     Quad receipt = new Quad(home, "_:r <~receipt> \"" + id + "\"");
@@ -103,6 +132,10 @@ public final class Requests {
                           receipt));
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
+          case Change.Graph graph ->
+              Graphs.triples(graph.sent())
+                  .map(triple -> triple.replace("<", "<~") + "\n")
+                  .collect(Collectors.joining());
           case Change.Transfer(int from, int to, int amount) ->
               conditional(
                   id,

@@ -36,6 +36,8 @@ public final class RunFiles {
     lines.addAll(history.writes());
     lines.addAll(history.reads());
     lines.addAll(history.backups());
+    lines.addAll(history.tokenRequests());
+    lines.addAll(history.cancellations());
     lines.add(Collections.singletonMap("receipts", history.receipts()));
     ObjectMapper json = new ObjectMapper();
     Path file = folder.resolve("history.jsonl.gz");

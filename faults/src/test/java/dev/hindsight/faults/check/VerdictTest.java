@@ -3,13 +3,17 @@ package dev.hindsight.faults.check;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.faults.history.Backup;
+import dev.hindsight.faults.history.Cancellation;
 import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Change.Contents;
 import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.TokenRequest;
+import dev.hindsight.faults.history.TokenRequest.Verb;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.history.Write;
@@ -32,6 +36,8 @@ class VerdictTest {
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
+  private final List<TokenRequest> tokenRequests = new ArrayList<>();
+  private final List<Cancellation> cancellations = new ArrayList<>();
   private final List<Episode> episodes = new ArrayList<>();
   private final List<String> receipts = new ArrayList<>();
 
@@ -95,6 +101,8 @@ class VerdictTest {
             reads,
             writes,
             backups,
+            tokenRequests,
+            cancellations,
             true,
             episodes,
             receipts,
@@ -402,5 +410,73 @@ class VerdictTest {
       reads.add(new Read(View.SCAN, Read.Mode.BASELINE, quick(second, 0), "baseline", Digest.NONE));
       reads.add(new Read(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), "learned", Digest.NONE));
     }
+  }
+
+  private void token(Verb verb, Exchange exchange) {
+    tokenRequests.add(new TokenRequest(1, verb, exchange));
+  }
+
+  private static Exchange denied(int second) {
+    return failed(second, 401, "UNAUTHENTICATED", "");
+  }
+
+  @Test
+  void aTokenMayWorkUntilItsRevocationIsAcknowledged() {
+    token(Verb.MAKE, ok(1, 0));
+    token(Verb.REVOKE, ok(3, 0));
+    token(Verb.QUERY, ok(3, 5));
+    token(Verb.QUERY, denied(3));
+    token(Verb.QUERY, denied(5));
+    assertBroken();
+    token(Verb.UPDATE, ok(7, 6));
+    assertBroken(Promise.REVOKED);
+  }
+
+  @Test
+  void aRefusedRevocationLeavesTheToken() {
+    episode(3, 4, true);
+    token(Verb.MAKE, ok(1, 0));
+    token(Verb.REVOKE, refused(3));
+    token(Verb.QUERY, denied(5));
+    assertBroken(Promise.TOKEN_KEPT);
+  }
+
+  @Test
+  void aRevocationFindsNoTokenOnlyAfterOneInDoubt() {
+    token(Verb.MAKE, ok(1, 0));
+    token(Verb.REVOKE, failed(5, 404, "NOT_FOUND", ""));
+    assertBroken(Promise.TOKEN_KEPT);
+    episode(3, 4, true);
+    token(Verb.REVOKE, unknown(3));
+    assertBroken();
+  }
+
+  @Test
+  void aCancelledQueryIsToldSo() {
+    cancellations.add(new Cancellation(0, false, failed(0, 499, "CANCELLED", ""), ok(4, 0), false));
+    assertBroken();
+    cancellations.add(new Cancellation(0, false, null, ok(4, 0), false));
+    assertBroken(Promise.CANCELLED);
+  }
+
+  @Test
+  void aQueryMayNotOutliveItsClient() {
+    cancellations.add(new Cancellation(0, true, null, ok(4, 0), true));
+    assertBroken(Promise.CANCELLED);
+  }
+
+  @Test
+  void aPutMayNotLeaveWhatItReplaces() {
+    Contents old = new Contents(0, 4, 1);
+    Contents next = new Contents(2, 4, 1);
+    Change first = new Change.Graph(Change.Graph.Method.PUT, 0, Contents.NONE, old);
+    Change second = new Change.Graph(Change.Graph.Method.PUT, 0, old, next);
+    write(1, first, ok(1, 5));
+    write(2, second, ok(3, 6));
+    View graph = new View(Shape.GRAPH_GET, 0);
+    read(graph, ok(5, 6), first, second);
+    assertBroken();
+    read(graph, ok(5, 6), first, new Change.Graph(Change.Graph.Method.PUT, 0, Contents.NONE, next));
+    assertBroken(Promise.EXACT);
   }
 }

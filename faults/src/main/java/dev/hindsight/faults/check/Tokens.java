@@ -1,0 +1,58 @@
+package dev.hindsight.faults.check;
+
+import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.TokenRequest;
+import dev.hindsight.faults.history.TokenRequest.Verb;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Checks that a token is known from its making until its revocation, and never after. */
+record Tokens(History history, Verdict verdict) {
+  void check() {
+    history.tokenRequests().stream()
+        .collect(Collectors.groupingBy(TokenRequest::token))
+        .values()
+        .forEach(life -> life.forEach(request -> check(request, life)));
+  }
+
+  private void check(TokenRequest request, List<TokenRequest> life) {
+    Exchange exchange = request.exchange();
+    boolean unknown =
+        request.presentsToken()
+            ? exchange.status() == 401
+            : request.verb() == Verb.REVOKE && exchange.status() == 404;
+    if (request.verb() == Verb.MAKE || !(unknown || exchange.succeeded())) {
+      return;
+    }
+    Supplier<String> evidence =
+        () ->
+            request.describe()
+                + " beside "
+                + life.stream()
+                    .filter(r -> !r.presentsToken())
+                    .map(TokenRequest::describe)
+                    .toList();
+    if (life.stream()
+        .anyMatch(r -> r.confirmsRevocation() && r.exchange().end() < exchange.start())) {
+      verdict.expect(Promise.REVOKED, unknown, evidence);
+    } else if (life.stream()
+        .noneMatch(other -> other != request && mayHaveEnded(other, exchange))) {
+      verdict.expect(Promise.TOKEN_KEPT, !unknown, evidence);
+    }
+  }
+
+  /** The manual says that a rebuild of the ledger may forget the tokens made before it. */
+  private boolean mayHaveEnded(TokenRequest earlier, Exchange later) {
+    return switch (earlier.verb()) {
+      case REVOKE -> !earlier.exchange().refused() && earlier.exchange().start() <= later.end();
+      case MAKE ->
+          history.episodes().stream()
+              .filter(Episode::rebuildsLedger)
+              .anyMatch(episode -> episode.overlaps(earlier.exchange().start(), later.end()));
+      case QUERY, UPDATE -> false;
+    };
+  }
+}
