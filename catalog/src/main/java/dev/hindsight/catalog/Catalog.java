@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.pcollections.HashTreePMap;
@@ -145,6 +146,15 @@ public final class Catalog {
   /** This version with a later layout of the same cluster, whose changes have been lost. */
   public Catalog relaid(Layout later) {
     return relaid(version, later);
+  }
+
+  /** This version with these settings and no others. */
+  public Catalog withOnly(List<Change.Setting> others) {
+    PMap<String, String> only = TreePMap.empty();
+    for (Change.Setting setting : others) {
+      only = only.plus(setting.key(), setting.value());
+    }
+    return new Catalog(version, layout, lastCommits, homes, summary, statistics, only);
   }
 
   /** Skips to a later version, in which the given shards have the given last commits. */

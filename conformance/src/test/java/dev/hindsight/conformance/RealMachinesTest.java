@@ -9,6 +9,7 @@ import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.cli.local.Operator;
 import dev.hindsight.cli.local.Patience;
+import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +38,12 @@ class RealMachinesTest {
     for (Path file : Folders.list(out.resolve("nodes").resolve(name))) {
       Files.copy(file, machine.resolve(file.getFileName()));
     }
-    Path config = Files.copy(out.resolve("cluster.json"), machine.resolve("cluster.json"));
+    Files.copy(out.resolve("cluster.json"), machine.resolve("cluster.json"));
+    start(name);
+  }
+
+  private void start(String name) throws IOException {
+    Path machine = folder.resolve(name);
     nodes.add(
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -46,7 +53,7 @@ class RealMachinesTest {
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
                 "node",
-                "--config=" + config,
+                "--config=" + machine.resolve("cluster.json"),
                 "--name=" + name,
                 "--data=" + machine.resolve("data"),
                 "--loops=1")
@@ -55,15 +62,21 @@ class RealMachinesTest {
             .start());
   }
 
+  private String tokenFile(String token) throws IOException {
+    return "--token-file=" + Files.writeString(Files.createTempFile(folder, "token", ""), token);
+  }
+
   private void awaitReady(Path out) throws IOException {
+    await(out, report -> report.state().isReady());
+  }
+
+  private void await(Path out, Predicate<NodeReport> wanted) throws IOException {
     LocalCluster cluster = LocalCluster.open(out);
     try (Operator operator = cluster.connect()) {
       assertTrue(
           Patience.await(
               Duration.ofMinutes(3),
-              () ->
-                  operator.reports(cluster.names()).values().stream()
-                      .allMatch(report -> report.state().isReady())));
+              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)));
     }
   }
 
@@ -99,7 +112,7 @@ class RealMachinesTest {
     failsWith("UNAUTHENTICATED", "query", url, trust, ask);
     succeeds("update", url, trust, admin, insert);
     String token = succeeds("token", "create", "ann", "--read", "a", url, trust, admin);
-    String ann = "--token-file=" + Files.writeString(folder.resolve("ann"), token);
+    String ann = tokenFile(token);
     assertEquals("false\n", succeeds("query", url, trust, ann, ask));
     failsWith("FORBIDDEN", "update", url, trust, ann, insert);
     succeeds("token", "revoke", "ann", url, trust, admin);
@@ -110,5 +123,24 @@ class RealMachinesTest {
     awaitReady(out);
     succeeds("cluster", "drain", "node-1", "--dir", out);
     assertEquals("true\n", succeeds("query", url, trust, admin, "--cache", "off", ask));
+
+    String heir = tokenFile(succeeds("token", "create", "heir", "--admin", "*", url, trust, admin));
+    succeeds("token", "revoke", "root", url, trust, heir);
+    stop();
+    Folders.delete(folder.resolve("node-1/data/ledger"));
+    start("node-1");
+    start("node-2");
+    await(out, report -> report.state().answers());
+    String rebuilt =
+        tokenFile(succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast());
+    awaitReady(out);
+    // The gateway may hear where node-2 is a moment after it hears what node-2 holds.
+    assertTrue(
+        Patience.await(
+            Duration.ofMinutes(1),
+            () -> Shell.run("query", url, trust, rebuilt, ask).out().equals("true\n")));
+    succeeds("token", "create", "ann", "--read", "a", url, trust, rebuilt);
+    failsWith("UNAUTHENTICATED", "query", url, trust, admin, ask);
+    failsWith("UNAUTHENTICATED", "query", url, trust, heir, ask);
   }
 }

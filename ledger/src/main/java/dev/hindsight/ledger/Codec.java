@@ -35,8 +35,11 @@ final class Codec {
               long nonce,
               Layout layout,
               List<Command.Tail> tails,
-              CommitRecord contents) -> {
-        layout.encode(out.number(7).fixed(nonce));
+              CommitRecord contents,
+              List<Change.Setting> settings) -> {
+        out.number(10)
+            .list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
+        layout.encode(out.fixed(nonce));
         out.list(
             tails,
             (_, tail) ->
@@ -57,16 +60,21 @@ final class Codec {
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
       case 5 -> new Command.Tick();
       case 6 -> new Command.Open(Layout.decode(in));
-      case 7 ->
-          new Command.Restore(
-              in.fixed(),
-              Layout.decode(in),
-              in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
-              CommitRecord.decode(in));
+      case 7 -> restore(List.of(), in);
       case 8 -> new Command.Recall(in.string());
       case 9 -> commit(in);
+      case 10 -> restore(in.list(_ -> new Change.Setting(in.string(), in.string())), in);
       default -> throw Decoder.malformed("unknown ledger command");
     };
+  }
+
+  private static Command.Restore restore(List<Change.Setting> settings, Decoder in) {
+    return new Command.Restore(
+        in.fixed(),
+        Layout.decode(in),
+        in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
+        CommitRecord.decode(in),
+        settings);
   }
 
   private static void commit(Encoder out, Command.Commit commit) {

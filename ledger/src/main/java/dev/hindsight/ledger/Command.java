@@ -94,8 +94,14 @@ public sealed interface Command {
    * @param nonce random, so that it takes effect once
    * @param layout the newest that any replica knows; taken if it is newer than the ledger's
    * @param contents a superset of the graphs, predicates and namespaces that lost commits added
+   * @param settings if there are any, they take the place of all the ledger's
    */
-  record Restore(long nonce, Layout layout, List<Tail> tails, CommitRecord contents)
+  record Restore(
+      long nonce,
+      Layout layout,
+      List<Tail> tails,
+      CommitRecord contents,
+      List<Change.Setting> settings)
       implements Command {}
 
   /** The end of a shard's history as its replicas know it: a version applied, then more commits. */

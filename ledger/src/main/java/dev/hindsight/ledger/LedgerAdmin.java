@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
@@ -57,7 +58,7 @@ public final class LedgerAdmin {
    * commits if one of them has lost data and only an absent member has it.
    */
   public void override() {
-    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder());
+    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder(), List.of());
   }
 
   /**
@@ -66,8 +67,13 @@ public final class LedgerAdmin {
    * @param layout the newest that any replica knows
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
    *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
+   * @param settings if there are any, they take the place of all that survive
    */
-  public void rebuild(Layout layout, List<ReplicaReport> replicas, CommitRecordBuilder contents) {
+  public void rebuild(
+      Layout layout,
+      List<ReplicaReport> replicas,
+      CommitRecordBuilder contents,
+      List<Change.Setting> settings) {
     List<MemberStatus> before = statuses();
     if (before.size() < members.majority()) {
       throw new HindsightException(
@@ -89,7 +95,8 @@ public final class LedgerAdmin {
             ThreadLocalRandom.current().nextLong() | 1,
             layout,
             tails(replicas),
-            contents.build(new WriteId(0, 0, 0)));
+            contents.build(new WriteId(0, 0, 0)),
+            settings);
     byte[] request =
         Codec.command(Request.OVERRIDE.begin().list(present, Encoder::string), restore).toBytes();
     present.forEach(member -> Fiber.await(members.call(member, request, CALL_TIMEOUT_MILLIS)));

@@ -301,6 +301,9 @@ public final class LedgerState {
     } catch (HindsightException conflict) {
       return invalid(conflict.getMessage());
     }
+    if (!restore.settings().isEmpty()) {
+      catalog = catalog.withOnly(restore.settings());
+    }
     followLayout();
     Map<Integer, Long> lastCommits = new HashMap<>();
     for (Command.Tail tail : restore.tails()) {

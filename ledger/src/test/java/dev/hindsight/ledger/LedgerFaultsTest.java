@@ -248,7 +248,8 @@ class LedgerFaultsTest {
     ledger.admin.rebuild(
         Writes.LAYOUT,
         List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of())),
-        CommitRecord.builder());
+        CommitRecord.builder(),
+        List.of());
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
@@ -311,11 +312,15 @@ class LedgerStateTest {
             tails,
             CommitRecord.builder()
                 .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
-                .build(lost));
+                .build(lost),
+            List.of(new Change.Setting("new", "set")));
+    state.execute(new Command.Amend(Writes.id(0), new Change.Setting("old", "set")));
+    assertEquals(Map.of("old", "set"), state.catalog().settings());
     state.execute(restore);
     state.execute(restore);
 
     assertEquals(7 + LedgerState.RESTORE_GAP, version());
+    assertEquals(Map.of("new", "set"), state.catalog().settings());
     assertEquals(7, state.catalog().lastCommit(0));
     assertEquals(2, state.catalog().home(new Store(2, "added").graph()));
     assertEquals(List.of(new Link(7, 0, lost)), state.commits(1, 0).links());

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
@@ -47,9 +48,14 @@ public final class LedgerRebuild {
    *
    * @param configured the layout that the cluster began with; a newer one that a replica knows wins
    * @param absent nodes that are lost for good, and are not waited for
+   * @param settings if there are any, they take the place of all that survive
    */
   public static void run(
-      Network network, List<String> members, Layout configured, Set<String> absent) {
+      Network network,
+      List<String> members,
+      Layout configured,
+      Set<String> absent,
+      List<Change.Setting> settings) {
     ReplicaRequest.Survey brief = new ReplicaRequest.Survey(false, List.of());
     Layout layout = configured;
     List<Answer> answers;
@@ -71,7 +77,11 @@ public final class LedgerRebuild {
             .flatMap(answer -> answer.shards().stream())
             .toList();
     new LedgerAdmin(network, members)
-        .rebuild(layout, shards.stream().map(Inventory::report).toList(), contents(layout, shards));
+        .rebuild(
+            layout,
+            shards.stream().map(Inventory::report).toList(),
+            contents(layout, shards),
+            settings);
   }
 
   private static List<Answer> survey(

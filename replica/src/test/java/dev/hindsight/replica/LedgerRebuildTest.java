@@ -71,7 +71,7 @@ class LedgerRebuildTest {
       try (LedgerServer _ = ledger("empty");
           ReplicaServer a = replica("a");
           ReplicaServer b = replica("b")) {
-        LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of());
+        LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of(), List.of());
 
         Catalog catalog = LedgerClient.connect(gateway, MEMBERS).snapshot().join();
         assertEquals(1, catalog.home(GRAPH));

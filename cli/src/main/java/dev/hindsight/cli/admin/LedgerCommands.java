@@ -1,10 +1,14 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.cli.client.Table;
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.local.Operator;
 import dev.hindsight.cli.local.Patience;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.LedgerAdmin;
 import dev.hindsight.ledger.MemberStatus;
 import dev.hindsight.replica.LedgerRebuild;
@@ -70,7 +74,8 @@ final class LedgerCommands {
       name = "ledger-rebuild",
       description = {
         "Rebuild a ledger whose majority has lost its data, from what the replicas have applied.",
-        "First start every node, lost members on empty folders."
+        "First start every node, lost members on empty folders.",
+        "Revocations may have been lost, so this ends every token, and prints a new one."
       })
   static final class Rebuild extends ChangeCommand {
     @Option(
@@ -86,13 +91,23 @@ final class LedgerCommands {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
       Operator operator = changer.operator();
+      String token = GatewaySettings.newToken();
+      List<Change.Setting> tokens =
+          config.tls()
+              ? Tokens.startingOver(new Secrets(changer.cluster().folder()).rootToken(), token)
+              : List.of();
       awaitMembers(changer);
       LedgerRebuild.run(
           operator.network(),
           config.namesWith(Role.LEDGER),
           operator.lastKnownLayout(Map.of()),
-          Set.copyOf(without));
+          Set.copyOf(without),
+          tokens);
       System.out.println("The ledger has been rebuilt.");
+      if (config.tls()) {
+        System.out.println("Every token has ended, the root token too. This one has admin on '*':");
+        System.out.println(token);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -42,6 +43,10 @@ public record Secrets(Path folder) {
 
   public Path adminToken() {
     return folder.resolve("admin.token");
+  }
+
+  public String rootToken() throws IOException {
+    return TextFiles.read(adminToken()).strip();
   }
 
   /** Starts a network on which every node of the configuration can be called. */

@@ -4,7 +4,6 @@ import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.config.TextFiles;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.deploy.Host;
 import dev.hindsight.engine.fragment.FragmentService;
@@ -184,9 +183,7 @@ public final class Node {
             http.host(),
             http.port(),
             folder,
-            config.tls()
-                ? GatewaySettings.hashToken(TextFiles.read(secrets.adminToken()).strip())
-                : null,
+            config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
             config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
             config.settings().allowedOrigins(),
             config.settings().allowedAddresses());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -125,7 +126,7 @@ public final class Tokens {
       throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the limit is 1,000 tokens");
     }
     String secret = Secrets.create();
-    set(KEY_PREFIX + Secrets.hash(secret), new String(Json.write(grant), UTF_8));
+    set(issuing(secret, grant));
     return secret;
   }
 
@@ -138,7 +139,7 @@ public final class Tokens {
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
       }
-      set(REVOKED_ROOT_PREFIX + rootHash, "revoked");
+      set(revokingRoot(rootHash));
       return;
     }
     Map<String, Grant> named = administered(caller, catalog);
@@ -146,11 +147,29 @@ public final class Tokens {
     if (named.isEmpty()) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
     }
-    named.keySet().forEach(key -> set(key, ""));
+    named.keySet().forEach(key -> set(new Change.Setting(key, "")));
   }
 
-  private void set(String key, String value) {
-    Fiber.await(ledger.amend(new dev.hindsight.catalog.Change.Setting(key, value)));
+  /**
+   * Settings under which only one new token works, named {@code admin}. A ledger that has lost
+   * commits starts with these, since any of the earlier tokens may have been revoked.
+   */
+  public static List<Change.Setting> startingOver(String rootSecret, String newSecret) {
+    Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
+    return List.of(revokingRoot(Secrets.hash(rootSecret)), issuing(newSecret, heir));
+  }
+
+  private static Change.Setting issuing(String secret, Grant grant) {
+    return new Change.Setting(
+        KEY_PREFIX + Secrets.hash(secret), new String(Json.write(grant), UTF_8));
+  }
+
+  private static Change.Setting revokingRoot(String hash) {
+    return new Change.Setting(REVOKED_ROOT_PREFIX + hash, "revoked");
+  }
+
+  private void set(Change.Setting setting) {
+    Fiber.await(ledger.amend(setting));
   }
 
   private Map<String, Grant> administered(Rights caller, Catalog catalog) {
