@@ -103,7 +103,7 @@ public final class Gateway implements AutoCloseable {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
               all.putAll(headStart.metrics());
-              all.put("hindsight_result_cache_hits_total", results.hits());
+              all.putAll(results.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               return all;
             });

@@ -9,6 +9,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Slice;
@@ -18,7 +19,11 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.query.plan.Outline;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +36,25 @@ public final class ResultCache implements QueryRunner {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+  private static final int CLOCK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 32 << 20);
+
   private static final int MAX_SHAPES = 10_000;
+
+  /** Why a query had to run. */
+  private enum Miss {
+    /** It has not been seen lately. */
+    NEW,
+    /** It comes for the second time, or its result was evicted or could not be kept. */
+    ABSENT,
+    /** A commit may have changed its result. */
+    WRITTEN;
+
+    String metric() {
+      return "hindsight_result_cache_misses_total{reason=\"%s\"}"
+          .formatted(name().toLowerCase(Locale.ROOT));
+    }
+  }
 
   private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
 
@@ -46,10 +69,13 @@ public final class ResultCache implements QueryRunner {
     final PlanSource source;
     final long firstVersion;
 
+    /** A ledger that was rebuilt counts versions anew, but shares no summary with the old one. */
+    final Summary summary;
+
     /** The newest version at which it is known to be the answer. */
     volatile long version;
 
-    Entry(Recorder recorder, long[] regions, long version) {
+    Entry(Recorder recorder, long[] regions, Catalog catalog) {
       columns =
           Arrays.stream(recorder.columns)
               .map(column -> Arrays.copyOf(column, recorder.rows))
@@ -66,8 +92,9 @@ public final class ResultCache implements QueryRunner {
       this.regions = regions;
       plan = recorder.plan;
       source = recorder.source;
-      firstVersion = version;
-      this.version = version;
+      summary = catalog.summary();
+      firstVersion = catalog.version();
+      version = firstVersion;
     }
 
     int bytes() {
@@ -86,7 +113,7 @@ public final class ResultCache implements QueryRunner {
   }
 
   private final QueryRunner next;
-  private final WriteClock clock = new WriteClock();
+  private final WriteClock clock = new WriteClock(CLOCK_BYTES);
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -104,10 +131,15 @@ public final class ResultCache implements QueryRunner {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
 
   private final LongAdder hits = new LongAdder();
+  private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
+  private final LongAdder tooLarge = new LongAdder();
   private @Nullable Catalog heard;
 
   public ResultCache(QueryRunner next) {
     this.next = next;
+    for (Miss miss : Miss.values()) {
+      misses.put(miss, new LongAdder());
+    }
   }
 
   public synchronized void changed(Change change, Catalog after) {
@@ -127,6 +159,18 @@ public final class ResultCache implements QueryRunner {
   /** How many queries were answered from memory. */
   public long hits() {
     return hits.sum();
+  }
+
+  /** By their names in the Prometheus text format. */
+  public Map<String, Number> metrics() {
+    Map<String, Number> all = new HashMap<>();
+    all.put("hindsight_result_cache_hits_total", hits());
+    misses.forEach((miss, count) -> all.put(miss.metric(), count.sum()));
+    all.put("hindsight_result_cache_too_large_total", tooLarge.sum());
+    all.put(
+        "hindsight_result_cache_bytes",
+        entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
+    return all;
   }
 
   /** Whether a shape's answers depend on nothing but the data. */
@@ -160,6 +204,7 @@ public final class ResultCache implements QueryRunner {
     long version = query.catalog().version();
     Entry entry = entries.getIfPresent(key);
     if (entry != null
+        && entry.summary == query.catalog().summary()
         && entry.firstVersion <= version
         && clock.untouchedSince(entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
@@ -172,10 +217,16 @@ public final class ResultCache implements QueryRunner {
         sink.rows(entry.columns, entry.rows, entry);
       }
     } else if (entry == null && !sightings.again(key.hashCode())) {
+      count(Miss.NEW);
       next.run(query, sink);
     } else {
+      count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
       fill(key, query, sink);
     }
+  }
+
+  private void count(Miss miss) {
+    requireNonNull(misses.get(miss)).increment();
   }
 
   private void fill(Key key, Query query, ResultSink sink) {
@@ -183,8 +234,10 @@ public final class ResultCache implements QueryRunner {
     Footprint footprint = requireNonNull(watched.footprint());
     Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
     next.run(watched, recorder);
-    if (!footprint.isTooLarge() && canVouchFor(query.shape())) {
-      entries.put(key, new Entry(recorder, footprint.regions(), query.catalog().version()));
+    if (footprint.isTooLarge()) {
+      tooLarge.increment();
+    } else if (canVouchFor(query.shape())) {
+      entries.put(key, new Entry(recorder, footprint.regions(), query.catalog()));
     }
   }
 

@@ -68,23 +68,71 @@ class ResultCacheTest {
     }
   }
 
+  @Test
+  void aResultDoesNotOutliveALedgerThatCountsVersionsAnew(
+      @TempDir Path folder, @TempDir Path other) {
+    String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+    try (TestFederation before = new TestFederation(folder, 1);
+        TestFederation after = new TestFederation(other, 1)) {
+      QueryRunner[] runner = {runner(before)};
+      ResultCache cache = new ResultCache((query, sink) -> runner[0].run(query, sink));
+      insert(before, "old");
+      cache.jumped(before.catalog());
+      ask(before, cache, text);
+      ask(before, cache, text);
+
+      runner[0] = runner(after);
+      cache.jumped(after.catalog());
+      after.listen(cache::changed);
+      insert(after, "new");
+
+      assertEquals(after.select(text), ask(after, cache, text));
+    }
+  }
+
+  @Test
+  void eachMissIsCountedByItsReason(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      for (int run = 0; run < 6; run++) {
+        if (run % 3 == 0) {
+          insert(stores, "o" + run);
+        }
+        ask(stores, cache, "SELECT * { <urn:x:s> <urn:x:p> ?o }");
+      }
+      assertEquals(3, cache.hits());
+      for (String reason : List.of("new", "absent", "written")) {
+        assertEquals(
+            1L,
+            cache.metrics().get("hindsight_result_cache_misses_total{reason=\"" + reason + "\"}"));
+      }
+    }
+  }
+
+  private static void insert(TestFederation stores, String object) {
+    Term graph = stores.catalog().layout().store(0).graph();
+    Term value = Term.iri("urn:x:" + object);
+    stores.insert(0, List.of(new Quad(Term.iri("urn:x:s"), Term.iri("urn:x:p"), value, graph)));
+  }
+
   private static ResultCache cache(TestFederation stores) {
-    QueryEngine engine = stores.engineWithFilters();
-    ResultCache cache =
-        new ResultCache(
-            (query, sink) -> {
-              Outline outline = Outline.of(query.shape());
-              stores.run(
-                  engine,
-                  query,
-                  new PreparedPlan(
-                      outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
-                  Double.POSITIVE_INFINITY,
-                  sink);
-            });
+    ResultCache cache = new ResultCache(runner(stores));
     cache.jumped(stores.catalog());
     stores.listen(cache::changed);
     return cache;
+  }
+
+  private static QueryRunner runner(TestFederation stores) {
+    QueryEngine engine = stores.engineWithFilters();
+    return (query, sink) -> {
+      Outline outline = Outline.of(query.shape());
+      stores.run(
+          engine,
+          query,
+          new PreparedPlan(outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
+          Double.POSITIVE_INFINITY,
+          sink);
+    };
   }
 
   private static List<List<Term>> ask(TestFederation stores, ResultCache cache, String text) {
