@@ -51,7 +51,7 @@ run_hindsight() {
   local lib=$1 tuning
   shift
   case ${1:-} in
-    node) tuning="-XX:MaxRAMPercentage=50 -XX:+UseZGC -XX:+ExitOnOutOfMemoryError" ;;
+    node) tuning="-XX:MaxRAMPercentage=50 -XX:+UseZGC -XX:+ExitOnOutOfMemoryError -XX:-UsePerfData" ;;
     bench | faults) tuning="-XX:MaxRAMPercentage=25 -XX:+UseZGC" ;;
     demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" ;;
     *) tuning="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m" ;;

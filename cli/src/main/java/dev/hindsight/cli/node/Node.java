@@ -87,6 +87,7 @@ public final class Node {
    * @param managed whether the folder is this node's by its place, whatever was put in it
    */
   void run(Path data, int loops, boolean managed) throws IOException {
+    keep(LogPipe.install());
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
     HeapTarget.follow(
         self.roles().equals(List.of(Role.REPLICA)) ? REPLICA_HEAP_BYTES : Long.MAX_VALUE);
