@@ -60,6 +60,7 @@ final class Member implements AutoCloseable {
   private final RaftServer.Division raft;
   private final RaftReceiver receiver;
   private final Proposer proposer;
+  private final Pulse pulse;
   private volatile boolean damaged;
   private volatile boolean trusted;
   private volatile boolean cutOff;
@@ -85,7 +86,8 @@ final class Member implements AutoCloseable {
     machine = new Machine(gate::fail);
     reads = new ReadService(machine);
     Parameters parameters = new Parameters();
-    parameters.put(RaftOverWire.SENDER, new RaftSender(members, gate), RaftSender.class);
+    RaftSender sender = new RaftSender(members, gate);
+    parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(members.self()))
@@ -110,6 +112,8 @@ final class Member implements AutoCloseable {
     }
     receiver = new RaftReceiver(server, folder, gate, this::status);
     proposer = new Proposer(raft, members, machine.feed());
+    pulse = new Pulse(raft, members, gate, receiver);
+    sender.follow(pulse);
   }
 
   /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */
@@ -132,7 +136,7 @@ final class Member implements AutoCloseable {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
       case SUBMIT -> submit(in, request);
-
+      case PULSE -> CompletableFuture.completedFuture(pulse.vitals().toBytes());
       default -> receiver.handle(kind, in);
     };
   }
@@ -145,7 +149,7 @@ final class Member implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> submit(Decoder in, byte[] request) {
-    if (!raft.getInfo().isLeaderReady() || hasFailed()) {
+    if (!raft.getInfo().isLeaderReady() || hasFailed() || pulse.isHandingOver()) {
       throw notReady(trusted ? "does not lead the ledger" : "is " + state());
     }
     // Decoding it here keeps out of the log anything that members could not apply.
@@ -277,6 +281,7 @@ final class Member implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    pulse.close();
     proposer.close();
     receiver.close();
     server.close();

@@ -31,7 +31,7 @@ public final class RaftOverWire implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        sender.leads(follower);
+        sender.leads(state, follower);
         return ServerFactory.super.newLogAppender(server, state, follower);
       }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -17,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
 
@@ -31,6 +33,9 @@ final class RaftReceiver implements AutoCloseable {
   private final MemberFolder folder;
   private final StartGate gate;
   private final Supplier<MemberStatus> status;
+  private final AtomicLong received = new AtomicLong();
+  private final AtomicLong answered = new AtomicLong();
+  private volatile long appendedMillis = Pulse.nowMillis();
 
   RaftReceiver(
       RaftServer raft, MemberFolder folder, StartGate gate, Supplier<MemberStatus> status) {
@@ -48,7 +53,21 @@ final class RaftReceiver implements AutoCloseable {
         last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()));
   }
 
+  long received() {
+    return received.get();
+  }
+
+  long answered() {
+    return answered.get();
+  }
+
+  /** When a leader was last heard. */
+  long appendedMillis() {
+    return appendedMillis;
+  }
+
   CompletableFuture<byte[]> handle(Request kind, Decoder in) {
+    received.incrementAndGet();
     try {
       return CompletableFuture.supplyAsync(() -> answer(kind, in), thread);
     } catch (RejectedExecutionException stopped) {
@@ -64,11 +83,14 @@ final class RaftReceiver implements AutoCloseable {
         case RAFT_APPEND -> append(AppendEntriesRequestProto.parseFrom(in.bytes())).toByteArray();
         case RAFT_SNAPSHOT ->
             install(InstallSnapshotRequestProto.parseFrom(in.bytes())).toByteArray();
+        case RAFT_STAND -> stand(StartLeaderElectionRequestProto.parseFrom(in.bytes()));
         default -> throw Decoder.malformed(kind + " is not for Raft");
       };
     } catch (IOException | IllegalStateException failure) {
       // Ratis throws the second kind while it is closing.
       throw notReady(failure.toString());
+    } finally {
+      answered.incrementAndGet();
     }
   }
 
@@ -90,8 +112,17 @@ final class RaftReceiver implements AutoCloseable {
         .toBytes();
   }
 
+  /** The election is a plain one, less the trial vote, and its votes pass the gate as any do. */
+  private byte[] stand(StartLeaderElectionRequestProto request) throws IOException {
+    if (gate.stage() != StartGate.Stage.TRUSTED) {
+      throw notReady("it may not stand yet");
+    }
+    return raft.startLeaderElection(request).toByteArray();
+  }
+
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     long lowest = lowestLeaderTerm();
+    appendedMillis = Pulse.nowMillis();
     return request.getLeaderTerm() >= lowest
         ? raft.appendEntries(request)
         : AppendEntriesReplyProto.newBuilder()

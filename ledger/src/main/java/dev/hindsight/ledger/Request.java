@@ -22,7 +22,11 @@ enum Request {
   OVERRIDE,
   RAFT_VOTE,
   RAFT_APPEND,
-  RAFT_SNAPSHOT;
+  RAFT_SNAPSHOT,
+  /** The leader's word to stand for election at once. */
+  RAFT_STAND,
+  /** Gives {@link Vitals}. */
+  PULSE;
 
   private static final Request[] ALL = values();
 

@@ -1,0 +1,66 @@
+package dev.hindsight.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import dev.hindsight.catalog.Change;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.raftlog.segmented.StallingLogs;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each fault lasts until a write has committed, so a ledger that waits for it hangs the test. */
+@Isolated("Ratis' hooks are global")
+@Timeout(120)
+final class SlowLeaderTest {
+  private static final String LEADER_STARTS = "LeaderState.placeholder";
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void writesGoOnWhileTheLeadersDiskIsFrozen(int members) {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, members);
+        logs) {
+      ledger.write(3);
+      String frozen = ledger.leader();
+      logs.freeze(frozen);
+
+      awaitCommit(ledger);
+
+      assertNotEquals(frozen, ledger.leader());
+      assertEquals("set", ledger.read().settings().get("marker"));
+    }
+  }
+
+  @Test
+  void aLeaderThatTakesLongerThanAnElectionTimeoutToStartIsKept() {
+    try (TestLedger ledger = new TestLedger(root, 5)) {
+      CodeInjectionForTesting.put(
+          LEADER_STARTS,
+          (_, _, _) ->
+              new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, 1_200, TimeUnit.MILLISECONDS)
+                  .join());
+      ledger.stop(ledger.leader());
+
+      awaitCommit(ledger);
+    } finally {
+      CodeInjectionForTesting.remove(LEADER_STARTS);
+    }
+  }
+
+  private static void awaitCommit(TestLedger ledger) {
+    Change marker = new Change.Setting("marker", "set");
+    TestLedger.await(
+        () -> ledger.client.amend(marker).handle((_, failure) -> failure == null).join());
+  }
+}
