@@ -49,8 +49,10 @@ public final class LedgerRebuild {
    * @param configured the layout that the cluster began with; a newer one that a replica knows wins
    * @param absent nodes that are lost for good, and are not waited for
    * @param settings if there are any, they take the place of all that survive
+   * @return how many writes are staged that no replica has applied. Only the ledger knew if they
+   *     had been acknowledged, so they are dropped unless a surviving log has them
    */
-  public static void run(
+  public static long run(
       Network network,
       List<String> members,
       Layout configured,
@@ -67,13 +69,9 @@ public final class LedgerRebuild {
         layout = answer.layout().epoch() > layout.epoch() ? answer.layout() : layout;
       }
     } while (layout != asked);
+    List<WriteId> committed = stagedAndCommitted(answers);
     List<Inventory> shards =
-        survey(
-                network,
-                layout,
-                absent,
-                new ReplicaRequest.Survey(true, stagedAndCommitted(answers)))
-            .stream()
+        survey(network, layout, absent, new ReplicaRequest.Survey(true, committed)).stream()
             .flatMap(answer -> answer.shards().stream())
             .toList();
     new LedgerAdmin(network, members)
@@ -82,6 +80,11 @@ public final class LedgerRebuild {
             shards.stream().map(Inventory::report).toList(),
             contents(layout, shards),
             settings);
+    return shards.stream()
+        .flatMap(shard -> shard.report().staged().stream())
+        .distinct()
+        .filter(id -> !committed.contains(id))
+        .count();
   }
 
   private static List<Answer> survey(

@@ -49,7 +49,7 @@ class LedgerRebuildTest {
   }
 
   @Test
-  void aWriteThatOnlyOneStoreHadAppliedComesBackInBoth() {
+  void aWriteThatOneStoreHadAppliedComesBackInBothAndOneThatNoneHadIsCounted() {
     try (networks) {
       NettyNetwork gateway = networks.start("gateway");
       try (LedgerServer _ = ledger("lost");
@@ -66,12 +66,13 @@ class LedgerRebuildTest {
                 .toList();
         long version = writer.write(insert(both).withNewGraphStore("right")).join();
         a.open(0, version, version).join().close();
+        writer.write(insert(quads(GRAPH, 20_000, 20_001))).join();
       }
 
       try (LedgerServer _ = ledger("empty");
           ReplicaServer a = replica("a");
           ReplicaServer b = replica("b")) {
-        LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of(), List.of());
+        assertEquals(1, LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of(), List.of()));
 
         Catalog catalog = LedgerClient.connect(gateway, MEMBERS).snapshot().join();
         assertEquals(1, catalog.home(GRAPH));

@@ -97,13 +97,19 @@ final class LedgerCommands {
               ? Tokens.startingOver(new Secrets(changer.cluster().folder()).rootToken(), token)
               : List.of();
       awaitMembers(changer);
-      LedgerRebuild.run(
-          operator.network(),
-          config.namesWith(Role.LEDGER),
-          operator.lastKnownLayout(Map.of()),
-          Set.copyOf(without),
-          tokens);
-      System.out.println("The ledger has been rebuilt.");
+      long inDoubt =
+          LedgerRebuild.run(
+              operator.network(),
+              config.namesWith(Role.LEDGER),
+              operator.lastKnownLayout(Map.of()),
+              Set.copyOf(without),
+              tokens);
+      System.out.println(
+          "The ledger has been rebuilt. "
+              + (inDoubt == 0
+                  ? "These replicas had no write in doubt."
+                  : "Up to %d of the last writes are lost, and may have been acknowledged: no replica had applied them."
+                      .formatted(inDoubt)));
       if (config.tls()) {
         System.out.println("Every token has ended, the root token too. This one has admin on '*':");
         System.out.println(token);
