@@ -97,3 +97,8 @@ The parser's stack was assumed to bound a query's size. With the deep stack that
 patterns froze an event loop, because outlining and planning are quadratic or worse and no deadline reaches them. A list of
 600,000 `VALUES` did too, through a set that was copied for each constant. The set is now mutable, a block of hundreds of items costs
 at most 50,000 moves, and `SizeLimit` refuses the rest. A star of 2,000 patterns went from over 10 s to 1.1 s, and one of 4,000 takes 3.5 s.
+
+Planning that long runs off the event loops. We had put the remaining stalls down to it, but a profile of 250 `UNION` branches of 250 patterns each showed
+the replica instead. All branches asked ahead at once, and each request cleared and scanned two counters for every item of the whole query. After 252 s the
+query failed with `STORE_UNREACHABLE`, from a healthy store. Counters numbered within the fragment brought that to 40 s, and it still failed. With at most 1,024 calls asked ahead it is
+answered in 47 s, nearly all of it planning, and a small query on the same loop waits 0.6 s at worst. These are single runs on a busy machine.

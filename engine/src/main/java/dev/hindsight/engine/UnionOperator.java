@@ -2,14 +2,19 @@ package dev.hindsight.engine;
 
 import java.util.List;
 
-/** UNION. The first requests of all branches leave together. */
+/** UNION. The first requests of many branches leave together. */
 record UnionOperator(List<Operator> branches) implements Operator {
+  /** A run asks ahead only so far, so a wide union asks again as it goes. */
+  private static final int AT_ONCE = 256;
+
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    prefetch(run, input);
     Buffer buffer = new Buffer(run, sink);
-    for (Operator branch : branches) {
-      if (!branch.run(run, input, buffer)) {
+    for (int at = 0; at < branches.size(); at++) {
+      if (at % AT_ONCE == 0) {
+        prefetch(run, input, at);
+      }
+      if (!branches.get(at).run(run, input, buffer)) {
         return false;
       }
     }
@@ -18,8 +23,12 @@ record UnionOperator(List<Operator> branches) implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    for (Operator branch : branches) {
-      branch.prefetch(run, input);
+    prefetch(run, input, 0);
+  }
+
+  private void prefetch(Run run, Batch input, int from) {
+    for (int at = from; at < Math.min(branches.size(), from + AT_ONCE); at++) {
+      branches.get(at).prefetch(run, input);
     }
   }
 }

@@ -74,7 +74,7 @@ final class Difference {
     return new RemoteOperator(
         query.catalog(),
         new Leaves.Dispatch(
-            new Fragment(match, SLOTS, 0, NOTHING, keys, outputs, false),
+            new Fragment(match, SLOTS, NOTHING, NOTHING, keys, outputs, false),
             1L << store,
             new Pattern(subject, predicate, object, null),
             KEY,

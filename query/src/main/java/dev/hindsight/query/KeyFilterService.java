@@ -3,6 +3,8 @@ package dev.hindsight.query;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.storage.ShardView;
@@ -30,7 +32,11 @@ public final class KeyFilterService {
             5,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_QUEUED),
-            Thread.ofPlatform().daemon().name("key-filters").factory());
+            Thread.ofPlatform().daemon().name("key-filters").factory(),
+            (_, _) -> {
+              throw new HindsightException(
+                  ErrorCode.OVERLOADED, "too many key filters are being built");
+            });
     network.serve(
         Service.KEY_FILTER,
         request -> {

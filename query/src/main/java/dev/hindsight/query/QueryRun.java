@@ -27,6 +27,9 @@ final class QueryRun extends Run implements AutoCloseable {
 
   private static final int CROWDED_PAGE_ROWS = 2048;
 
+  /** More would wait at a replica for so long that it seemed dead. */
+  private static final int MOST_ASKED_AHEAD = 1024;
+
   record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
 
   private static final class GaveUp extends RuntimeException {
@@ -43,6 +46,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private final List<ShardCall> calls = new ArrayList<>();
   private double limitMicros;
 
+  private int openCalls;
   private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
@@ -163,8 +167,13 @@ final class QueryRun extends Run implements AutoCloseable {
       calls.removeIf(ShardCall::isFinished);
     }
     calls.add(call);
+    openCalls++;
     reads(shard);
     keys += keyTerms;
+  }
+
+  void callEnded() {
+    openCalls--;
   }
 
   void reads(Shard shard) {
@@ -174,6 +183,10 @@ final class QueryRun extends Run implements AutoCloseable {
   void requested() {
     requests++;
     sentSinceWait = true;
+  }
+
+  boolean mayAskAhead() {
+    return openCalls < MOST_ASKED_AHEAD;
   }
 
   /** Notes that the run needs a reply, whether or not it has come yet. */

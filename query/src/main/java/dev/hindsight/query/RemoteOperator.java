@@ -68,7 +68,10 @@ final class RemoteOperator implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    ask((QueryRun) run, memory(run, input), input, -1L, true);
+    QueryRun query = (QueryRun) run;
+    if (query.mayAskAhead()) {
+      ask(query, memory(run, input), input, -1L, true);
+    }
   }
 
   @Override

@@ -192,7 +192,7 @@ final class ShardCall {
 
   /** Stops whatever replicas still do or hold for this call. */
   void close() {
-    finished = true;
+    finish();
     if (cursor != 0) {
       release(chosen, cursor);
       cursor = 0;
@@ -201,6 +201,13 @@ final class ShardCall {
     if (delivered != null) {
       delivered.close();
       delivered = null;
+    }
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      run.callEnded();
     }
   }
 
@@ -248,7 +255,7 @@ final class ShardCall {
     chosen = winner.copy;
     cursor = page.cursor();
     if (delivered == null && page.isLast()) {
-      finished = true;
+      finish();
       return page;
     }
     tried = 1L << chosen;

@@ -12,6 +12,7 @@ import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -46,6 +47,38 @@ class QueryEngineTest {
     check("SELECT (SUM(?b) AS ?n) { ?s :q ?b }", "2");
     check("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", "3");
     check("SELECT ?g { GRAPH ?g { :s :q 2 } }", "s0", "s1");
+  }
+
+  @Test
+  void aWideUnionAsksForSomeHundredBranchesAtATime() {
+    insert(0, "a p 1");
+    insert(1, "a p 2");
+    String union = String.join(" UNION ", Collections.nCopies(1000, "{ :a :p ?b }"));
+    List<RunStats> stats = new ArrayList<>();
+
+    var rows =
+        stores.select(
+            new QueryEngine(stores, Endpoints.NONE), PREFIX + "SELECT ?b {" + union + "}", stats);
+
+    assertEquals(2000, rows.size());
+    assertEquals(4, stats.getFirst().work().rounds());
+  }
+
+  @Test
+  void unionsOfUnionsAskOnlySoFarAhead() {
+    insert(0, "a p 1");
+    insert(1, "a p 2");
+    String inner = String.join(" UNION ", Collections.nCopies(100, "{ :a :p ?b }"));
+    String outer =
+        String.join(" UNION ", Collections.nCopies(20, "{ " + inner + " FILTER(?b > 1) }"));
+    List<RunStats> stats = new ArrayList<>();
+
+    var rows =
+        stores.select(
+            new QueryEngine(stores, Endpoints.NONE), PREFIX + "SELECT ?b {" + outer + "}", stats);
+
+    assertEquals(2000, rows.size());
+    assertTrue(stats.getFirst().work().rounds() >= 4);
   }
 
   @Test

@@ -10,14 +10,14 @@ import java.util.Arrays;
  * A plan for one shard. It runs on a batch of keys and answers, for each, with solutions.
  *
  * @param slots the width of its batches; the last slot numbers the keys
- * @param items how many counters its stages may use
+ * @param items for each counter of its stages, the query's item that it counts
  * @param parameters the parameters that it reads, which are all that are sent
  * @param distinct whether repeated solutions may be left out
  */
 public record Fragment(
     Plan plan,
     int slots,
-    int items,
+    int[] items,
     int[] parameters,
     int[] keys,
     int[] outputs,
@@ -29,7 +29,7 @@ public record Fragment(
    */
   public byte[] toBytes() {
     Encoder body = PlanCodec.write(new Encoder(), plan);
-    body.number(slots).number(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
+    body.number(slots).ints(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
     var hash = com.dynatrace.hash4j.hashing.Hashing.xxh3_128().hashBytesTo128Bits(body.toBytes());
     return new Encoder()
         .fixed(hash.getMostSignificantBits())
@@ -43,7 +43,7 @@ public record Fragment(
         new Fragment(
             PlanCodec.read(in),
             in.below(MAX_NUMBER),
-            in.below(MAX_NUMBER),
+            in.ints(),
             in.ints(),
             in.ints(),
             in.ints(),

@@ -55,7 +55,7 @@ final class FragmentRun extends ShardRun {
       @Nullable Footprint footprint,
       Cursors cursors,
       Demand first) {
-    super(view, parameters, dataset, nowMillis, fragment.items());
+    super(view, parameters, dataset, nowMillis, fragment.items().length);
     this.fragment = fragment;
     this.deadline = deadline;
     this.footprint = footprint;
@@ -218,7 +218,7 @@ final class FragmentRun extends ShardRun {
     reportedPassed = rowsPassed();
     for (int item = 0; item < rowsIn().length; item++) {
       if (rowsIn()[item] != 0 || rowsOut()[item] != 0) {
-        out.number(item + 1L).number(rowsIn()[item]).number(rowsOut()[item]);
+        out.number(fragment.items()[item] + 1L).number(rowsIn()[item]).number(rowsOut()[item]);
         rowsIn()[item] = 0;
         rowsOut()[item] = 0;
       }

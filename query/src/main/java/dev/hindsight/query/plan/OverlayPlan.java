@@ -24,7 +24,7 @@ final class OverlayPlan {
     List<Operand> copies = Arrays.stream(quad).<Operand>mapToObj(Operand.Variable::new).toList();
     Pattern stored = new Pattern(copies.get(0), copies.get(1), copies.get(2), copies.get(3));
     Fragment fragment =
-        new Fragment(stored.match(false), origin + 1, 0, new int[0], quad, quad, false);
+        new Fragment(stored.match(false), origin + 1, new int[0], new int[0], quad, quad, false);
     List<Plan.Stage> stages = new ArrayList<>();
     for (int i = 0; i < places.size(); i++) {
       stages.add(Plan.Stage.uncounted(new Plan.Bind(quad[i], places.get(i))));

@@ -29,7 +29,6 @@ public final class PlanBuilder {
   /** A plan, and the width of its batches. */
   public record Built(Plan plan, int slots) {}
 
-  private final Outline outline;
   private final Choices choices;
   private final Sources sources;
   private final Mode mode;
@@ -40,8 +39,12 @@ public final class PlanBuilder {
   /** The parameters of the fragment being built; null at the gateway. */
   private @Nullable BitSet shipped;
 
+  /**
+   * The items that it counts, each by its place here, so that a wide query's fragments stay small.
+   */
+  private final List<Integer> counted = new ArrayList<>();
+
   private PlanBuilder(Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
-    this.outline = outline;
     this.choices = choices;
     this.sources = sources;
     this.mode = mode;
@@ -114,12 +117,20 @@ public final class PlanBuilder {
       stages[at] =
           new Plan.Stage(
               plan,
-              part.moves().size() == 1 && !beside ? item.id() : Plan.Stage.UNCOUNTED,
+              part.moves().size() == 1 && !beside ? counter(item) : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
               shipped == null && mode == Mode.FRAGMENTS ? Part.anchor(block, parts, at) : at);
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
+  }
+
+  private int counter(Item item) {
+    if (shipped == null) {
+      return item.id();
+    }
+    counted.add(item.id());
+    return counted.size() - 1;
   }
 
   private Plan beside(Block block, Part part, Demand demand) {
@@ -154,6 +165,7 @@ public final class PlanBuilder {
             .minus(settled);
 
     shipped = new BitSet();
+    counted.clear();
     Demand wanted = Demand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
@@ -172,7 +184,7 @@ public final class PlanBuilder {
         new Fragment(
             plan,
             slots + 1,
-            outline.items(),
+            counted.stream().mapToInt(Integer::intValue).toArray(),
             requireNonNull(shipped).stream().toArray(),
             keys.toArray(),
             outputs.toArray(),

@@ -105,7 +105,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
               new Fragment(
                   new Plan.Count(match, slots[0]),
                   keySlot + 2,
-                  0,
+                  none,
                   parameters,
                   none,
                   new int[] {slots[0]},
@@ -115,11 +115,11 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
         int[] variables = pattern.variables().toArray();
         Operator rest =
             remote.apply(
-                new Fragment(match, keySlot + 2, 0, parameters, none, variables, false),
+                new Fragment(match, keySlot + 2, none, parameters, none, variables, false),
                 stores & ~apart);
         Operator held =
             remote.apply(
-                new Fragment(match, keySlot + 2, 0, parameters, variables, none, true), apart);
+                new Fragment(match, keySlot + 2, none, parameters, variables, none, true), apart);
         count.remainders.add(without(rest, held, slots[0]));
       }
     }
