@@ -241,7 +241,7 @@ final class Injection {
       // Clients meet the empty members, once those listen.
       Nemesis.await(cluster, node -> !node.state().equals("unreachable"));
       Thread.sleep(random.nextInt(5000));
-      operator().run("ledger-rebuild");
+      log.accept(operator().run("ledger-rebuild").replace('\n', ' '));
     } finally {
       noRepeats.unlock();
     }
