@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Limits are counted in ticks, so a pause of this process uses none of them.
  */
 final class Courier {
-  /** The thread and its clock. */
-  interface Home extends Executor {
-    long nowMicros();
-
-    void after(long micros, Runnable task);
-  }
-
   private static final int MAX_OPEN_BUNCHES = 4;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
@@ -69,6 +61,7 @@ final class Courier {
 
   private final Network network;
   private final Home home;
+  private final Relays relays;
   private final List<Route> routes;
   private final long gapMicros;
   private final long limitMillis;
@@ -90,24 +83,31 @@ final class Courier {
   private boolean departing;
 
   /**
-   * @param routes in the order in which they are tried
+   * @param members in the order in which they are tried, after the relays
    * @param gapMicros the least time between bunches
    * @param onLeader hears of each member that has committed a bunch
    */
   Courier(
       Network network,
       Home home,
-      List<Route> routes,
+      Relays relays,
+      List<String> members,
       long gapMicros,
       long limitMillis,
       Consumer<String> onLeader) {
     this.network = network;
     this.home = home;
-    this.routes = routes;
+    this.relays = relays;
+    routes = Route.inOrder(relays.used(), members);
     this.gapMicros = gapMicros;
     this.limitMillis = limitMillis;
     this.onLeader = onLeader;
-    search = new RouteSearch(routes, asked -> call(asked, Request.SUBMIT.begin()), this::found);
+    search =
+        new RouteSearch(
+            routes,
+            relays::mayBeBypassed,
+            asked -> call(asked, Request.SUBMIT.begin()),
+            this::found);
     sentMicros = home.nowMicros() - gapMicros;
   }
 
@@ -267,6 +267,9 @@ final class Courier {
   }
 
   private void found(Route taker) {
+    if (taker.isRelay()) {
+      relays.heard();
+    }
     route = taker;
     foundTick = ticks;
     foundMicros = home.nowMicros();

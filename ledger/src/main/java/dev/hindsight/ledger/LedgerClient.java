@@ -23,8 +23,9 @@ public interface LedgerClient extends AutoCloseable {
   }
 
   /**
-   * A client that takes snapshots and sends commands through the first of these {@link Relay}s that
-   * answers.
+   * A client that goes through {@link Relay}s.
+   *
+   * @param relays all of the cluster's, in this node's order of preference; it uses the first three
    */
   static LedgerClient connect(Network network, List<String> members, List<String> relays) {
     return new RemoteLedger(network, members, relays);
@@ -53,7 +54,7 @@ public interface LedgerClient extends AutoCloseable {
 
   /**
    * A shard's commits after a version. If there are none and the layout's epoch is at most {@code
-   * knownEpoch}, it waits up to {@code waitMillis} for either to change.
+   * knownEpoch}, it may wait up to {@code waitMillis} for either to change.
    */
   CompletableFuture<ShardCommits> commits(
       int shard, long afterVersion, long knownEpoch, long waitMillis);

@@ -11,6 +11,9 @@ final class Pacer {
   /** All readers of one member or relay then make about 6,700 rounds a second. */
   private static final long PACE_NANOS_PER_READER = 150_000;
 
+  /** Relays are never idle, so members bear this for good: 2,000 rounds a second from all. */
+  private static final long PACE_NANOS_PER_RELAY = 500_000;
+
   private static final long CENSUS_NANOS = 1_000_000_000;
 
   private final Set<Long> readers = new HashSet<>();
@@ -34,7 +37,7 @@ final class Pacer {
       censusBeganNanos = nowNanos;
     }
     readers.add(reader);
-    return Math.max(
-        LEAST_PACE_NANOS, PACE_NANOS_PER_READER * Math.max(readersAtCensus, readers.size()));
+    long eachNanos = isRelay(reader) ? PACE_NANOS_PER_RELAY : PACE_NANOS_PER_READER;
+    return Math.max(LEAST_PACE_NANOS, eachNanos * Math.max(readersAtCensus, readers.size()));
   }
 }

@@ -1,25 +1,33 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
- * Takes snapshots for gateways, so that the ledger serves a few readers instead of hundreds. It
- * keeps nothing on disk, and answers each request from a round that began after it arrived. It also
- * passes their commands on.
+ * Stands between the ledger's members and the other nodes, so that the members serve a few clients
+ * instead of hundreds. It keeps nothing on disk, and answers each read from a round that began
+ * after it arrived. It also answers look-ups, and passes commands on.
  */
 public final class Relay {
   private final CatalogCopy copy = new CatalogCopy();
+  private final RecentLinks links = new RecentLinks();
   private final Pacer pacer = new Pacer();
+  private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
+  private final Members quickestFirst;
   private final Snapshots snapshots;
 
-  private Relay(Network network, Members members) {
-    snapshots =
-        new Snapshots(members, copy, new Relays(network, List.of()), Pacer.newReaderId(true));
+  private Relay(Network network, Members readers) {
+    quickestFirst = new Members(network, readers.names());
+    snapshots = new Snapshots(readers, copy, Relays.none(network), Pacer.newReaderId(true));
+    copy.listen(links);
   }
 
   /**
@@ -29,22 +37,92 @@ public final class Relay {
    */
   public static void start(Network network, List<String> members, int relayCount) {
     Members readers = new Members(network, members);
-    network.serve(Service.RELAY, new Relay(network, readers)::read);
+    network.serve(Service.RELAY, new Relay(network, readers)::handle);
     network.serve(Service.RELAYED_COMMAND, new RelayedCommands(network, readers, relayCount));
   }
 
-  /** From a reader's id and version, gives a pace and the news up to a snapshot's version. */
-  private CompletableFuture<byte[]> read(byte[] request) {
+  private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    long paceNanos = pacer.paceNanos(in.fixed());
-    long readerVersion = in.number();
+    Request kind = Request.of(in);
+    return switch (kind) {
+      case READ -> read(in.fixed(), in.signed());
+      case COMMITS ->
+          commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
+      case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
+      case STATUS -> CompletableFuture.completedFuture(new byte[0]);
+      default -> throw Decoder.malformed("a relay takes no request of kind " + kind);
+    };
+  }
+
+  /** Gives a pace, the news up to a snapshot, and its whole catalog if the news has a gap. */
+  private CompletableFuture<byte[]> read(long reader, long readerVersion) {
+    long paceNanos = pacer.paceNanos(reader);
     return snapshots
         .take()
-        .thenApply(
-            catalog ->
-                copy.after(readerVersion)
-                    .through(catalog.version())
-                    .encode(new Encoder().number(paceNanos))
-                    .toBytes());
+        .thenCompose(
+            catalog -> {
+              News news = copy.after(readerVersion).through(catalog.version());
+              Encoder reply = news.encode(new Encoder().number(paceNanos));
+              if (news.base() <= readerVersion) {
+                return CompletableFuture.completedFuture(reply.toBytes());
+              }
+              return CompletableFuture.supplyAsync(
+                  () -> {
+                    catalog.encode(reply);
+                    return reply.toBytes();
+                  });
+            });
+  }
+
+  /**
+   * A replica that would wait has missed a commit, which a fresh round must hold. One that would
+   * not is polling, for what only members know.
+   */
+  private CompletableFuture<byte[]> commits(LookUp.OfCommits lookUp) {
+    Function<Decoder, byte[]> reader = reply -> bytesOf(Codec.commits(reply));
+    if (lookUp.waitMillis() == 0) {
+      return passOn(lookUp, reader);
+    }
+    return snapshots
+        .take()
+        .thenCompose(
+            _ ->
+                links
+                    .after(lookUp.shard(), lookUp.after())
+                    .map(commits -> CompletableFuture.completedFuture(bytesOf(commits)))
+                    .orElseGet(() -> passOn(lookUp, reader)));
+  }
+
+  /**
+   * Equal look-ups share one request, so all nodes that wait for a new layout cost the same as one.
+   */
+  private CompletableFuture<byte[]> passOn(LookUp lookUp, Function<Decoder, byte[]> reader) {
+    CompletableFuture<byte[]> own = new CompletableFuture<>();
+    CompletableFuture<byte[]> open = passedOn.putIfAbsent(lookUp, own);
+    if (open != null) {
+      return open;
+    }
+    lookUp
+        .askMembers(quickestFirst, reader)
+        .whenComplete(
+            (reply, failure) -> {
+              passedOn.remove(lookUp);
+              if (failure == null) {
+                own.complete(reply);
+              } else {
+                own.completeExceptionally(failure);
+              }
+            });
+    return own;
+  }
+
+  private static byte[] bytesOf(ShardCommits commits) {
+    return Codec.commits(new Encoder(), commits).toBytes();
+  }
+
+  private static byte[] layout(Decoder reply) {
+    Encoder out = new Encoder();
+    Layout.decode(reply).encode(out);
+    return out.toBytes();
   }
 }

@@ -25,7 +25,12 @@ final class RelayedCommands implements Network.Handler {
   RelayedCommands(Network network, Members readers, int relayCount) {
     self = network.self();
     couriers =
-        new Couriers(network, readers, List.of(), GAP_MICROS_PER_RELAY * relayCount, LIMIT_MILLIS);
+        new Couriers(
+            network,
+            readers,
+            Relays.none(network),
+            GAP_MICROS_PER_RELAY * relayCount,
+            LIMIT_MILLIS);
   }
 
   /** Takes and answers a {@link Request#SUBMIT} as the leader does, but names no log entry. */

@@ -18,8 +18,6 @@ final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
   private static final long BUNCH_GAP_MICROS = 1_000;
-  private static final long LOOK_UP_PATIENCE_MILLIS = 25;
-  private static final long LOOK_UP_LIMIT_MILLIS = 3_000;
 
   private final Members quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
@@ -31,9 +29,9 @@ final class RemoteLedger implements LedgerClient {
   RemoteLedger(Network network, List<String> members, List<String> relays) {
     quickestFirst = new Members(network, members);
     Members readers = new Members(network, members);
-    this.relays = new Relays(network, relays);
+    this.relays = new Relays(network, new Home.Loop(Timers.current()), relays);
     snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
-    couriers = new Couriers(network, readers, relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
+    couriers = new Couriers(network, readers, this.relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
   }
 
   @Override
@@ -43,7 +41,7 @@ final class RemoteLedger implements LedgerClient {
 
   @Override
   public boolean isRelayed() {
-    return !relays.isEmpty();
+    return !relays.used().isEmpty();
   }
 
   @Override
@@ -81,36 +79,16 @@ final class RemoteLedger implements LedgerClient {
   public CompletableFuture<ShardCommits> commits(
       int shard, long afterVersion, long knownEpoch, long waitMillis) {
     return lookUp(
-        Request.COMMITS.begin().number(shard).signed(afterVersion),
-        knownEpoch,
-        waitMillis,
-        0,
-        Codec::commits);
+        new LookUp.OfCommits(shard, afterVersion, knownEpoch, waitMillis), Codec::commits);
   }
 
   @Override
   public CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
-    // Every node waits for this all the time, so a second member is asked only halfway through.
-    return lookUp(Request.LAYOUT.begin(), knownEpoch, waitMillis, waitMillis / 2, Layout::decode);
+    return lookUp(new LookUp.OfLayout(knownEpoch, waitMillis), Layout::decode);
   }
 
-  private <T> CompletableFuture<T> lookUp(
-      Encoder request,
-      long knownEpoch,
-      long waitMillis,
-      long slackMillis,
-      Function<Decoder, T> reader) {
-    long wait = Math.clamp(waitMillis, 0, ReadService.MAX_WAIT_MILLIS);
-
-    return closed
-        ? stopping()
-        : new Delivery<>(
-                quickestFirst,
-                request.signed(knownEpoch).number(wait).toBytes(),
-                Math.min(wait, slackMillis) + LOOK_UP_PATIENCE_MILLIS,
-                2 * wait + LOOK_UP_LIMIT_MILLIS,
-                reader)
-            .run();
+  private <T> CompletableFuture<T> lookUp(LookUp lookUp, Function<Decoder, T> reader) {
+    return closed ? stopping() : lookUp.ask(relays, quickestFirst, reader);
   }
 
   @Override
@@ -121,6 +99,7 @@ final class RemoteLedger implements LedgerClient {
   @Override
   public void close() {
     closed = true;
+    relays.close();
   }
 
   private static <T> CompletableFuture<T> stopping() {

@@ -3,7 +3,7 @@ package dev.hindsight.ledger;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 
-/** The first byte of a message to a member. Ordinals are sent: only append. */
+/** The first byte of a message to a member or a relay. Ordinals are sent: only append. */
 enum Request {
   /** A reader's id, the version it has, and {@link News} to write back. Gives a pace and news. */
   READ,

@@ -6,13 +6,9 @@ import java.util.stream.Stream;
 
 /** A node that may take commands: a member, or a relay. */
 record Route(String node, Service service) {
-  private static final int MOST_RELAYS = 3;
-
   static List<Route> inOrder(List<String> relays, List<String> members) {
     return Stream.concat(
-            relays.stream()
-                .limit(MOST_RELAYS)
-                .map(relay -> new Route(relay, Service.RELAYED_COMMAND)),
+            relays.stream().map(relay -> new Route(relay, Service.RELAYED_COMMAND)),
             members.stream().map(member -> new Route(member, Service.LEDGER)))
         .toList();
   }

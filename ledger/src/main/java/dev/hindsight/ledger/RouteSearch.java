@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class RouteSearch {
   private static final int REST_TICKS_WITH_RELAYS = 5;
 
   private final List<Route> routes;
+  private final BooleanSupplier mayAskMembers;
   private final Function<Route, CompletableFuture<?>> ask;
   private final Consumer<Route> found;
   private final int restTicks;
@@ -37,8 +39,12 @@ final class RouteSearch {
 
   /** The futures that {@code ask} gives must complete on the same thread. */
   RouteSearch(
-      List<Route> routes, Function<Route, CompletableFuture<?>> ask, Consumer<Route> found) {
+      List<Route> routes,
+      BooleanSupplier mayAskMembers,
+      Function<Route, CompletableFuture<?>> ask,
+      Consumer<Route> found) {
     this.routes = routes;
+    this.mayAskMembers = mayAskMembers;
     this.ask = ask;
     this.found = found;
     restTicks = routes.getFirst().isRelay() ? REST_TICKS_WITH_RELAYS : 1;
@@ -90,6 +96,9 @@ final class RouteSearch {
 
   private void step() {
     lap.removeIf(awaited::contains);
+    if (!lap.isEmpty() && !lap.element().isRelay() && !mayAskMembers.getAsBoolean()) {
+      lap.removeIf(route -> !route.isRelay());
+    }
     Route route = lap.poll();
     newest = route;
     if (route == null) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Snapshots {
   private final Members members;
   private final CatalogCopy copy;
-  private final Relays relays;
+  private final RelayedRounds rounds;
   private final long readerId;
   private final UsualTime roundTime = new UsualTime(0);
 
@@ -36,9 +36,9 @@ final class Snapshots {
 
   Snapshots(Members members, CatalogCopy copy, Relays relays, long readerId) {
     this.readerId = readerId;
-    this.relays = relays;
     this.members = members;
     this.copy = copy;
+    rounds = new RelayedRounds(relays, copy, readerId);
   }
 
   @Nullable Catalog latest() {
@@ -79,14 +79,11 @@ final class Snapshots {
     beganNanos = System.nanoTime();
     // Asking more nodes helps when one is slow. When all are, it only slows them further.
     long slackNanos = 2 * roundTime.nanos();
-    new RelayedRound(
-            relays,
-            copy,
-            readerId,
+    rounds
+        .run(
             home,
             slackNanos,
             () -> new ReadRound(members, copy, readerId, home).run(paceNanos + slackNanos))
-        .run()
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {

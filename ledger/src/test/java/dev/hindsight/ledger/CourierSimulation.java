@@ -34,6 +34,7 @@ final class CourierSimulation {
   final Map<Long, Integer> executions = new HashMap<>();
 
   final Map<String, Integer> messagesTo = new HashMap<>();
+  final Map<String, Set<String>> callersOf = new HashMap<>();
 
   /** Members that take themselves for the leader. */
   final Set<String> leaders = new HashSet<>();
@@ -74,7 +75,7 @@ final class CourierSimulation {
     List<String> members = new ArrayList<>(MEMBERS);
     Collections.shuffle(members, random);
     return new Courier(
-        host, host, Route.inOrder(through, members), gapMicros, limitMillis, _ -> {});
+        host, host, new Relays(host, host, through), members, gapMicros, limitMillis, _ -> {});
   }
 
   static byte[] command(long number) {
@@ -113,6 +114,9 @@ final class CourierSimulation {
   }
 
   private CompletableFuture<byte[]> handle(String node, byte[] request) {
+    if (Request.of(new Decoder(request)) == Request.STATUS) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
     List<Command> commands = Codec.commands(new Decoder(request, 1, request.length - 1));
     Courier relay = relays.get(node);
     if (relay != null) {
@@ -143,7 +147,7 @@ final class CourierSimulation {
     }
   }
 
-  private final class Host implements Network, Courier.Home {
+  private final class Host implements Network, Home {
     private final String name;
 
     Host(String name) {
@@ -160,6 +164,7 @@ final class CourierSimulation {
         String node, Service service, byte[] request, long timeoutMillis) {
       CompletableFuture<byte[]> result = new CompletableFuture<>();
       messagesTo.merge(node, 1, Integer::sum);
+      callersOf.computeIfAbsent(node, _ -> new HashSet<>()).add(name);
       after(
           timeoutMillis * 1_000,
           () ->

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,13 @@ final class CourierTest {
 
     int messagesToMembers() {
       return MEMBERS.stream().mapToInt(member -> world.messagesTo.getOrDefault(member, 0)).sum();
+    }
+
+    List<String> gatewaysAtMembers() {
+      return MEMBERS.stream()
+          .flatMap(member -> world.callersOf.getOrDefault(member, Set.of()).stream())
+          .filter(caller -> caller.startsWith("g"))
+          .toList();
     }
 
     long repeats() {
@@ -138,6 +146,41 @@ final class CourierTest {
     traffic.run(12_000, 1);
 
     traffic.assertAllAnsweredWithin(1_700);
+  }
+
+  @Test
+  void neitherSlowRelaysNorALongElectionSendALargeClusterToTheMembers() {
+    Traffic traffic = new Traffic(1, 950, 27);
+    traffic.run(1_000, 1);
+    IntStream.range(0, 27).forEach(relay -> traffic.world.pause("r" + relay, 3_000));
+    traffic.run(5_000, 1);
+    traffic.world.leaders.clear();
+    traffic.run(3_000, 1);
+    traffic.elect("l1");
+    traffic.run(1_000, 1);
+
+    traffic.assertAllAnsweredWithin(4_000);
+    assertEquals(List.of(), traffic.gatewaysAtMembers());
+    for (int relay = 0; relay < 27; relay++) {
+      assertTrue(traffic.world.callersOf.get("r" + relay).size() < 150);
+    }
+  }
+
+  @Test
+  void aClusterWhoseRelaysAreAllGoneUsesTheMembersUntilOneIsBack() {
+    for (int relays : List.of(1, 2, 3, 7)) {
+      Traffic traffic = new Traffic(1, 20, relays);
+      traffic.run(500, 1);
+      traffic.world.lose = (from, to) -> from.startsWith("r") || to.startsWith("r");
+      traffic.run(10_000, 1);
+      traffic.world.lose = (_, _) -> false;
+      traffic.run(12_000, 1);
+      traffic.world.callersOf.clear();
+      traffic.run(500, 1);
+
+      traffic.assertAllAnsweredWithin(3_000);
+      assertEquals(List.of(), traffic.gatewaysAtMembers());
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,24 +12,33 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures member processes under open-loop load, and checks that snapshots are fresh.
  *
  * <p>Arguments: folder, first port, writes a second, snapshots a second, clients, seconds, and
  * optionally a signal (STOP or KILL) and its target (leader or follower), sent once for each five
- * seconds. With {@code -Drelays=N} the clients go through so many relay processes. {@code
- * -Dmembers} and {@code -DfaultMillis} default to 3 and 2,500. {@code -DmemberCores} and {@code
- * -DrelayCores} pin those processes, to starve them.
+ * seconds. With {@code -Drelays=N} the clients go through so many relays, {@code -DrelaysInProcess}
+ * to a process. {@code -Dmembers} and {@code -DfaultMillis} default to 3 and 2,500. {@code
+ * -DmemberCores} and {@code -DrelayCores} pin those processes, to starve them.
+ *
+ * <p>{@code -Dreplicas} adds so many clients that wait for layouts, look up commits and report as
+ * replica nodes do. {@code -Dcredentials} turns on TLS; it names a folder that {@code cluster init}
+ * made for hosts called l0, l1, r0 and so on.
  */
 final class LedgerLoad {
   private static final List<String> NAMES =
@@ -36,6 +46,11 @@ final class LedgerLoad {
   private static final long FAULT_MILLIS = Long.getLong("faultMillis", 2_500);
   private static final List<String> RELAYS =
       IntStream.range(0, Integer.getInteger("relays", 0)).mapToObj(i -> "r" + i).toList();
+  private static final List<String> RELAY_PROCESSES =
+      RELAYS.stream()
+          .gather(Gatherers.windowFixed(Integer.getInteger("relaysInProcess", 1)))
+          .map(names -> String.join(",", names))
+          .toList();
   private static final List<String> NODES = Stream.concat(NAMES.stream(), RELAYS.stream()).toList();
 
   private final Histogram writeMicros = new ConcurrentHistogram(3);
@@ -46,6 +61,7 @@ final class LedgerLoad {
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
   private final String folder;
   private final int port;
+  private final @Nullable Credentials ofClients = credentials(NAMES.getFirst());
   private volatile boolean done;
 
   private LedgerLoad(String folder, int port) {
@@ -56,12 +72,14 @@ final class LedgerLoad {
   public static void main(String[] arguments) throws Exception {
     LedgerLoad load = new LedgerLoad(arguments[0], Integer.parseInt(arguments[1]));
     if (arguments.length == 3) {
-      NettyNetwork network = load.network(arguments[2]);
-      network.listen(load.address(arguments[2]));
-      if (RELAYS.contains(arguments[2])) {
-        Relay.start(network, NAMES, RELAYS.size());
-      } else {
-        LedgerServer.start(Path.of(arguments[0], arguments[2]), NAMES, network, Writes.LAYOUT);
+      for (String name : arguments[2].split(",", -1)) {
+        NettyNetwork network = load.network(name, credentials(name));
+        network.listen(load.address(name));
+        if (RELAYS.contains(name)) {
+          Relay.start(network, NAMES, RELAYS.size());
+        } else {
+          LedgerServer.start(Path.of(arguments[0], name), NAMES, network, Writes.LAYOUT);
+        }
       }
       // Ends with its parent, which holds the other end.
       System.exit(System.in.read());
@@ -71,6 +89,16 @@ final class LedgerLoad {
     } finally {
       load.processes.values().forEach(Process::destroyForcibly);
     }
+  }
+
+  private static @Nullable Credentials credentials(String node) {
+    String folder = System.getProperty("credentials");
+    if (folder == null) {
+      return null;
+    }
+    Path own = Path.of(folder, "nodes", node);
+    return Credentials.read(
+        own.resolve("authority.pem"), own.resolve("certificate.pem"), own.resolve("key.pem"));
   }
 
   private static List<String> relaysOf(int client) {
@@ -83,8 +111,12 @@ final class LedgerLoad {
     return new Address.Tcp("127.0.0.1", port + NODES.indexOf(name));
   }
 
-  private NettyNetwork network(String name) {
-    NettyNetwork network = new NettyNetwork("load", name, 1, null);
+  private NettyNetwork network(String client) {
+    return network(client, ofClients);
+  }
+
+  private NettyNetwork network(String name, @Nullable Credentials credentials) {
+    NettyNetwork network = new NettyNetwork("load", name, 1, credentials);
     NODES.forEach(node -> network.locate(node, address(node)));
     return network;
   }
@@ -115,8 +147,11 @@ final class LedgerLoad {
 
   private void measure(String[] arguments) throws Exception {
     long began = System.nanoTime();
-    for (String name : NODES) {
+    for (String name : NAMES) {
       launch(name);
+    }
+    for (String names : RELAY_PROCESSES) {
+      launch(names);
     }
     List<NettyNetwork> networks =
         IntStream.range(0, Integer.parseInt(arguments[4]))
@@ -126,7 +161,8 @@ final class LedgerLoad {
         IntStream.range(0, networks.size())
             .mapToObj(i -> LedgerClient.connect(networks.get(i), NAMES, relaysOf(i)))
             .toList();
-    LedgerClient writer = LedgerClient.connect(network("writer"), NAMES);
+    NettyNetwork own = network("writer");
+    LedgerClient writer = LedgerClient.connect(own, NAMES);
     while (writer.snapshot().handle((_, failure) -> failure != null).join()) {
       System.out.println("waiting for the ledger");
     }
@@ -135,8 +171,12 @@ final class LedgerLoad {
     List<Command.Holder> holders = Writes.incarnateAll(command -> writer.submit(command).join(), 0);
     repeat(
         1, _ -> holders.forEach(holder -> writer.submit(new Command.Applied(holder, fresh.get()))));
+    Members members = new Members(own, NAMES);
+    long termBefore = term(members);
     AtomicInteger turn = new AtomicInteger();
-    clients.forEach(client -> client.snapshot().join());
+    clients.forEach(LedgerClient::snapshot);
+    clients.forEach(client -> watchLayout(client, -1, 30_000));
+    startReplicas(holders);
     repeat(
         Integer.parseInt(arguments[2]),
         due -> {
@@ -153,12 +193,15 @@ final class LedgerLoad {
     writeMicros.reset();
     readMicros.reset();
     Duration membersBefore = cpu(NAMES);
-    Duration relaysBefore = cpu(RELAYS);
+    Duration relaysBefore = cpu(RELAY_PROCESSES);
     int seconds = Integer.parseInt(arguments[5]);
-    Members members = new Members(networks.getFirst(), NAMES);
-    long termBefore = term(members);
     failed.reset();
-    repeat(1, _ -> System.out.printf("%d/%d ", writeMicros.getTotalCount(), failed.sum()));
+    repeat(
+        1,
+        _ ->
+            System.out.printf(
+                "%d/%d/%d ",
+                writeMicros.getTotalCount(), readMicros.getTotalCount(), failed.sum()));
     for (int left = seconds; left > 0; left -= 5) {
       if (arguments.length > 6) {
         disturb(members, arguments[6], arguments[7].equals("leader"));
@@ -168,13 +211,54 @@ final class LedgerLoad {
     }
     done = true;
     System.out.printf(
-        "committed/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, new terms %d%n",
+        "committed/read/failed by each second%nwrites %s%nreads  %s%nfailed %s, stale %s, new terms %d%n",
         describe(writeMicros), describe(readMicros), failed, stale, term(members) - termBefore);
+    System.out.printf(
+        "members' sockets and pipes %s%n", NAMES.stream().map(this::sockets).toList());
     if (arguments.length == 6) {
       System.out.printf(
           "members' cores %.2f, relays' %.2f%n",
           cpu(NAMES).minus(membersBefore).toMillis() / 1000.0 / seconds,
-          cpu(RELAYS).minus(relaysBefore).toMillis() / 1000.0 / seconds);
+          cpu(RELAY_PROCESSES).minus(relaysBefore).toMillis() / 1000.0 / seconds);
+    }
+  }
+
+  private void startReplicas(List<Command.Holder> holders) {
+    List<LedgerClient> replicas =
+        IntStream.range(0, Integer.getInteger("replicas", 0))
+            .mapToObj(i -> LedgerClient.connect(network("replica" + i), NAMES, relaysOf(i)))
+            .toList();
+    for (LedgerClient replica : replicas) {
+      watchLayout(replica, -1, 10_000);
+      watchLayout(replica, -1, 30_000);
+    }
+    AtomicInteger turn = new AtomicInteger();
+    // Each node takes a turn a second: a report, and a look-up that is a poll one time in four.
+    repeat(
+        replicas.size(),
+        _ -> {
+          int number = turn.incrementAndGet();
+          LedgerClient replica = replicas.get(number % replicas.size());
+          long waitMillis = ThreadLocalRandom.current().nextInt(4) == 0 ? 0 : 100;
+          replica.submit(new Command.Applied(holders.getFirst(), fresh.get()));
+          replica.commits(0, Math.max(0, fresh.get() - 1), Long.MAX_VALUE, waitMillis);
+        });
+  }
+
+  private void watchLayout(LedgerClient client, long epoch, long waitMillis) {
+    client
+        .layout(epoch, waitMillis)
+        .whenCompleteAsync(
+            (layout, failure) ->
+                watchLayout(client, failure == null ? layout.epoch() : epoch, waitMillis),
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS));
+  }
+
+  private long sockets(String node) {
+    try (Stream<Path> files = Files.list(Path.of("/proc/" + processes.get(node).pid(), "fd"))) {
+      return files.filter(file -> !Files.isRegularFile(file)).count();
+    } catch (IOException unknown) {
+      return -1;
     }
   }
 
@@ -182,7 +266,7 @@ final class LedgerLoad {
     return members.statuses(NAMES, false, 10_000).stream()
         .mapToLong(MemberStatus::term)
         .max()
-        .orElseThrow();
+        .orElse(-1);
   }
 
   private void disturb(Members members, String signal, boolean leader) throws Exception {

@@ -13,6 +13,7 @@ import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,12 +42,14 @@ final class RelayTest {
   }
 
   @Test
-  void aRelayThatLacksTheReadersHistoryIsPassedOver(@TempDir Path folder) {
+  void aRelayThatLacksTheReadersHistorySendsAWholeCatalog(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Relay.start(ledger.networks.start("r0"), ledger.names, 2);
-      LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
+      LedgerClient reader =
+          LedgerClient.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
       Fiber.await(reader.snapshot());
       ledger.write(5);
+      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
       assertFresh(ledger, reader);
     }
   }
@@ -111,22 +114,18 @@ final class RelayTest {
     try (LocalNetworks networks = new LocalNetworks()) {
       RELAYS.forEach(
           name -> networks.start(name).serve(Service.RELAY, _ -> new CompletableFuture<>()));
-      Relays relays = new Relays(networks.start("g"), RELAYS);
       Catalog catalog = Catalog.of(Writes.LAYOUT);
       CatalogCopy copy = new CatalogCopy();
       copy.jumpTo(catalog);
-      RelayedRound round =
-          new RelayedRound(
-              relays,
-              copy,
-              1,
+      RelayedRounds rounds = new RelayedRounds(relays(networks.start("g")), copy, 1);
+      long beganNanos = System.nanoTime();
+      Fiber.await(
+          rounds.run(
               Timers.current(),
               0,
-              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, 0)));
-      long beganNanos = System.nanoTime();
-      Fiber.await(CompletableFuture.supplyAsync(round::run, Timers.current()).join());
+              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, 0))));
 
-      assertTrue(System.nanoTime() - beganNanos >= RelayedRound.LAST_HEDGE_NANOS);
+      assertTrue(System.nanoTime() - beganNanos >= RelayedRequest.HEDGE_NANOS);
     }
   }
 
@@ -134,7 +133,7 @@ final class RelayTest {
   void aRelayGivesExactlyTheChangesUpToItsSnapshot(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Relay.start(ledger.networks.start("r0"), ledger.names, 2);
-      Relays relays = new Relays(ledger.networks.start("g"), RELAYS);
+      Relays relays = relays(ledger.networks.start("g"));
       long first = news(relays, 0).known();
       ledger.write(3);
       News news = news(relays, first);
@@ -144,8 +143,33 @@ final class RelayTest {
     }
   }
 
+  @Test
+  void aVersionThatOnlyOneMemberToldOfIsNotReturned(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Catalog known = ledger.read();
+      CatalogCopy copy = new CatalogCopy();
+      copy.jumpTo(known.apply(new Change.Setting("key", "set")));
+      ReadRound.Result fromMembers = new ReadRound.Result(known, 0);
+
+      assertEquals(
+          fromMembers,
+          Fiber.await(
+              new RelayedRounds(relays(ledger.networks.start("g")), copy, 1)
+                  .run(
+                      Timers.current(),
+                      TimeUnit.MINUTES.toNanos(1),
+                      () -> CompletableFuture.completedFuture(fromMembers))));
+    }
+  }
+
+  private static Relays relays(Network network) {
+    return new Relays(network, new Home.Loop(Timers.current()), RELAYS);
+  }
+
   private static News news(Relays relays, long readerVersion) {
-    Decoder reply = new Decoder(Fiber.await(relays.call("r0", 1, readerVersion)));
+    byte[] request = Request.READ.begin().fixed(1).signed(readerVersion).toBytes();
+    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     reply.number();
     return News.decode(reply);
   }

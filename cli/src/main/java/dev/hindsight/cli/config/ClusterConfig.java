@@ -102,7 +102,8 @@ public record ClusterConfig(
 
   /**
    * A zone's gateways are dealt out over its relays, or over all if it has none. Those of one relay
-   * have different second choices. So are its other nodes, which have far less to send.
+   * have different second choices. So are its other nodes, which have far less to send. A node uses
+   * only its first three, so the third is in another zone.
    */
   public List<String> relaysOf(NodeConfig client) {
     List<String> all = namesWith(Role.RELAY);
@@ -116,7 +117,9 @@ public record ClusterConfig(
     List<String> relays = new ArrayList<>(all.stream().filter(near).toList());
     Collections.rotate(relays, place);
     Collections.rotate(relays.subList(1, relays.size()), place / relays.size());
-    all.stream().filter(near.negate()).forEach(relays::add);
+    List<String> far = new ArrayList<>(all.stream().filter(near.negate()).toList());
+    Collections.rotate(far, place);
+    relays.addAll(Math.min(2, relays.size()), far);
     return relays;
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,22 @@ class PlacementTest {
         List.of(4, 1, 1, 1), config.stores().stream().map(store -> store.shards().size()).toList());
     assertEquals(3, config.nodesWith(Role.RELAY).size());
     config.nodesWith(Role.RELAY).forEach(node -> assertEquals(List.of(Role.RELAY), node.roles()));
+  }
+
+  @Test
+  void theThreeRelaysThatANodeUsesAreSharedOutAndNotAllInItsZone() {
+    ClusterConfig config =
+        place(new Topology(STORES, 1, Map.of(), 3, 240, null, null, null, 0, List.of()), 300, 3);
+    Map<String, Integer> users = new HashMap<>();
+    for (NodeConfig gateway : config.nodesWith(Role.GATEWAY)) {
+      List<String> used = config.relaysOf(gateway).subList(0, 3);
+      used.forEach(relay -> users.merge(relay, 1, Integer::sum));
+      assertEquals(
+          List.of(true, true, false),
+          used.stream().map(relay -> config.node(relay).zone().equals(gateway.zone())).toList());
+    }
+    assertEquals(15, users.size());
+    assertTrue(Collections.max(users.values()) <= 54, users.toString());
   }
 
   private static ClusterConfig inCells(int cells, int nodes) {
