@@ -3,6 +3,8 @@ package dev.hindsight.wire;
 import dev.hindsight.core.HindsightException;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,10 +30,19 @@ public final class Fiber extends Continuation {
   /** A fiber that breathes after computing for this long in all is a long one. */
   private static final long LONG_NANOS = 500_000_000;
 
+  /**
+   * Past this, a fiber is charged only the time that its thread had a core. That is dearer to read
+   * than the clock, which on a crowded machine would make modest work look long.
+   */
+  private static final long METERED_NANOS = 5_000_000;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
 
   private final EventExecutor loop;
+  private final long bornNanos = System.nanoTime();
 
   private boolean isLong;
   private boolean isPrompt;
@@ -63,7 +74,7 @@ public final class Fiber extends Continuation {
   /** Waits behind the loop's other ready fibers, if they are more than one turn's work. */
   public static void queueUp() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber && Turns.of(fiber.loop).isSpent()) {
-      Turns.of(fiber.loop).addReady(fiber::step);
+      Turns.of(fiber.loop).addReady(fiber.bornNanos, fiber::step);
       Continuation.yield(SCOPE);
     }
   }
@@ -71,22 +82,14 @@ public final class Fiber extends Continuation {
   /** Runs code that waits and does little else, so that it wakes ahead of the ready fibers. */
   public static void promptly(Runnable wait) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      boolean wasPrompt = fiber.isPrompt;
       fiber.isPrompt = true;
       try {
         wait.run();
       } finally {
-        fiber.isPrompt = wasPrompt;
+        fiber.isPrompt = false;
       }
     } else {
       wait.run();
-    }
-  }
-
-  /** From now on wakes the caller ahead of the ready fibers. Only a bounded few may ask. */
-  public static void hurry() {
-    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.isPrompt = true;
     }
   }
 
@@ -139,7 +142,7 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       long heldNanos = System.nanoTime() - fiber.wokenNanos;
       if (heldNanos > (fiber.isLong ? Turns.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
-        if (fiber.isLong || fiber.usedNanos + heldNanos > LONG_NANOS) {
+        if (fiber.isLong || fiber.usedNanos > LONG_NANOS) {
           becomeLong();
         } else {
           Turns.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
@@ -190,17 +193,21 @@ public final class Fiber extends Continuation {
     if (isLong) {
       turns.add(this::step);
     } else if (usedNanos > 0 && !isPrompt && turns.isSpent()) {
-      turns.addReady(this::step);
+      turns.addReady(bornNanos, this::step);
     } else {
       step();
     }
   }
 
   private void step() {
+    long coreBefore = usedNanos > METERED_NANOS && !isLong ? THREADS.getCurrentThreadCpuTime() : -1;
     wokenNanos = System.nanoTime();
     run();
     long now = System.nanoTime();
-    usedNanos += now - wokenNanos;
+    usedNanos +=
+        coreBefore < 0
+            ? now - wokenNanos
+            : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - wokenNanos);
     Turns.of(loop).ran(wokenNanos, now, isLong);
   }
 }

@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
@@ -16,23 +17,15 @@ import java.util.concurrent.TimeUnit;
  * small ones starve it.
  *
  * <p>Once fibers have had a few milliseconds of a turn, those that wake queue for the next. So a
- * loop that is behind still reads its sockets, and its delay is here, where a timer can see it.
- * Only the loop's thread may call.
+ * loop that is behind still reads its sockets, and its delay is here, where a timer can see it. The
+ * eldest go first, so that a request of many steps does not wait out that delay at each. Only the
+ * loop's thread may call.
  */
 final class Turns {
   private static final long LEAST_SLICE_NANOS = 100_000;
-  private static final long MOST_SLICE_NANOS = 2_000_000;
+  private static final long MOST_SLICE_NANOS = 20_000_000;
   private static final int REST_PER_WORK = 9;
   private static final long TURN_NANOS = 4_000_000;
-
-  /**
-   * Until short fibers have taken so many steps, the code is not yet compiled: modest work counts
-   * as long, and a turn takes many slices' time. Long fibers then get a third of the loop.
-   */
-  private static final int COLD_STEPS = 10_000;
-
-  private static final int COLD_REST_PER_WORK = 2;
-  private static final long COLD_MOST_SLICE_NANOS = 20_000_000;
 
   /** After this long between two fibers, the loop has most likely looked at its sockets. */
   private static final long GAP_NANOS = 200_000;
@@ -43,6 +36,13 @@ final class Turns {
   private static final long MOST_REST_NANOS = 50_000_000;
   private static final FastThreadLocal<Turns> OWN = new FastThreadLocal<>();
 
+  private record Ready(long bornNanos, Runnable step) implements Comparable<Ready> {
+    @Override
+    public int compareTo(Ready other) {
+      return Long.signum(bornNanos - other.bornNanos);
+    }
+  }
+
   private record Young(long usedNanos, long number, Runnable slice) {}
 
   private final EventExecutor loop;
@@ -51,14 +51,13 @@ final class Turns {
   private long youngAdded;
   private boolean eldestNext;
   private boolean youngDue;
-  private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+  private final PriorityQueue<Ready> ready = new PriorityQueue<>();
   private boolean readyDue;
   private long spentNanos;
   private long ranUntilNanos;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
 
   private long shortRanNanos = System.nanoTime() - STILL_NANOS;
-  private long shortSteps;
   private long sliceEndNanos;
   private long restNanos;
   private long sliceNanos = LEAST_SLICE_NANOS;
@@ -79,7 +78,6 @@ final class Turns {
 
   void ran(long fromNanos, long untilNanos, boolean isLong) {
     shortRanNanos = isLong ? shortRanNanos : untilNanos;
-    shortSteps += isLong ? 0 : 1;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + untilNanos - fromNanos;
     ranUntilNanos = untilNanos;
   }
@@ -92,9 +90,9 @@ final class Turns {
     return readyDue || spentNanos > TURN_NANOS;
   }
 
-  /** Runs a step after those that were ready before it. */
-  void addReady(Runnable step) {
-    ready.add(step);
+  /** Runs a step after those of older fibers. */
+  void addReady(long bornNanos, Runnable step) {
+    ready.add(new Ready(bornNanos, step));
     if (!readyDue) {
       readyDue = true;
       loop.schedule(this::runReady, 0, TimeUnit.NANOSECONDS);
@@ -105,7 +103,7 @@ final class Turns {
     long start = System.nanoTime();
     try {
       do {
-        ready.remove().run();
+        ready.remove().step().run();
       } while (!ready.isEmpty() && ranUntilNanos - start < TURN_NANOS);
     } finally {
       spentNanos = 0;
@@ -167,21 +165,16 @@ final class Turns {
       lookAfter(restNanos - restedNanos);
       return;
     }
-    boolean cold = shortSteps < COLD_STEPS;
-    int restPerWork = cold ? COLD_REST_PER_WORK : REST_PER_WORK;
     // A busy loop's turns are few, so the slice grows to keep the long fibers' share.
     sliceNanos =
-        Math.clamp(
-            (restedNanos - restNanos) / restPerWork,
-            LEAST_SLICE_NANOS,
-            cold ? COLD_MOST_SLICE_NANOS : MOST_SLICE_NANOS);
+        Math.clamp((restedNanos - restNanos) / REST_PER_WORK, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
     try {
       do {
         waiting.remove().run();
       } while (!waiting.isEmpty() && System.nanoTime() - now < sliceNanos);
     } finally {
       sliceEndNanos = System.nanoTime();
-      restNanos = Math.min(restPerWork * (sliceEndNanos - now), MOST_REST_NANOS);
+      restNanos = Math.min(REST_PER_WORK * (sliceEndNanos - now), MOST_REST_NANOS);
       due = !waiting.isEmpty();
       if (due) {
         lookAfter(0);

@@ -57,8 +57,6 @@ public final class Updates {
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
         call.moveTo(call.backend().admission().contended(contentionKey));
-        // Its rivals wait for it, and a slow attempt is likelier to conflict again.
-        Fiber.hurry();
       } else {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
