@@ -5,6 +5,9 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.gateway.results.Format;
+import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
@@ -53,15 +56,24 @@ final class WarmUp {
     QueryEngine engine = new QueryEngine(network, Endpoints.NONE);
     for (int round = 0; round < ROUNDS; round++) {
       for (String query : QUERIES) {
-        answer(engine, Queries.parse(PREFIX + query.formatted(round), null));
+        answer(engine, Queries.parse(PREFIX + query.formatted(round), null), ResultSink.DISCARD);
       }
       Queries.parseUpdate(PREFIX + "DELETE { ?a :p ?b } INSERT { ?a :p 1 } WHERE { ?a :p ?b }");
       DataUpdates.parse(PREFIX + "INSERT DATA { GRAPH :g { :s :p 1 } }", Term.iri("urn:none"));
     }
+    Rehearsal.hold(
+        PREFIX + QUERIES.getLast().formatted(0),
+        (exchange, text) -> {
+          ParsedQuery parsed = Queries.parse(text, null);
+          Answer answer =
+              new SolutionAnswer(exchange, Format.chosenBy(exchange, false), parsed.variables());
+          answer(engine, parsed, answer);
+          answer.finish();
+        });
     done = true;
   }
 
-  private static void answer(QueryEngine engine, ParsedQuery parsed) {
+  private static void answer(QueryEngine engine, ParsedQuery parsed, ResultSink sink) {
     Catalog nothing = Catalog.of(Layout.EMPTY);
     Outline outline = Outline.of(parsed.shape());
     engine.run(
@@ -77,6 +89,6 @@ final class WarmUp {
             null),
         new PreparedPlan(outline, Planner.choose(outline, nothing, 0, Estimates.CATALOG)),
         Double.POSITIVE_INFINITY,
-        ResultSink.DISCARD);
+        sink);
   }
 }
