@@ -16,7 +16,7 @@ interface Call {
   boolean isUpdate();
 
   /** The response is in the first {@code length} bytes, which are reused after the call. */
-  void responded(HttpResponse head, byte[] body, int length);
+  void responded(HttpResponse head, byte[] body, int length, long sentNanos);
 
   void failed(String cause);
 

@@ -126,7 +126,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       offset += count;
     }
     reset();
-    finished.responded(response, body, size);
+    finished.responded(response, body, size, sentNanos);
     if (HttpUtil.isKeepAlive(response)) {
       pool.released(this);
     } else {

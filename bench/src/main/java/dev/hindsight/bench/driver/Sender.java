@@ -165,13 +165,15 @@ final class Sender {
     }
 
     @Override
-    public void responded(HttpResponse head, byte[] body, int length) {
-      long micros = Math.max(0, System.nanoTime() - due) / 1000;
+    public void responded(HttpResponse head, byte[] body, int length, long sentNanos) {
+      long now = System.nanoTime();
+      long micros = Math.max(0, now - due) / 1000;
       int status = head.status().code();
       if (status / 100 == 2) {
         end(succeeded(head, body, length).andThen(tally -> tally.answered(micros)), true);
       } else if (status == 429) {
         count(tally -> tally.answered(micros), Tallies.REFUSALS);
+        count(tally -> tally.answered((now - sentNanos) / 1000), Tallies.REFUSALS_ONCE_SENT);
         end(tally -> tally.count(Count.REFUSED, 1), false);
       } else {
         failed(Endpoint.excerpt(status, body, length));

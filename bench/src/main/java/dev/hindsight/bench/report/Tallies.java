@@ -25,6 +25,9 @@ public final class Tallies {
   /** The 429s of all the above, counted again here as answers, for their latency. */
   public static final String REFUSALS = "refusals";
 
+  /** The same, without the time that each waited in the driver to be sent. */
+  public static final String REFUSALS_ONCE_SENT = "sent 429s";
+
   /** The tries that were given up for another, counted here as failures. */
   public static final String RESENT = "resent";
 

@@ -113,6 +113,13 @@ public final class Surge {
         refusals.millis(99) < Report.P99_LIMIT_MILLIS,
         "%s: %,d refusals, p50 %.0f ms, p99 %.0f ms"
             .formatted(name, refusals.answered(), refusals.millis(50), refusals.millis(99)));
+    Tally onceSent =
+        new Tally()
+            .add(calm.totals.get(Tallies.REFUSALS_ONCE_SENT))
+            .add(surged.totals.get(Tallies.REFUSALS_ONCE_SENT));
+    targets.note(
+        "%s: without their wait to be sent, p50 %.0f ms, p99 %.0f ms"
+            .formatted(name, onceSent.millis(50), onceSent.millis(99)));
     targets.note(
         "%s: the refusals' p99 in each second: %s ms; the driver used %.1f cores"
             .formatted(
