@@ -36,10 +36,10 @@ public final class Lane {
    */
   static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A place is promised only to a request that has at most this much work ahead of it. */
+  /** A rate that was measured is trusted only this far ahead, since it may not last. */
   private static final long PROMISED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** What a loop is assumed to finish before it has shown more. */
+  /** What even a loop that is cold and short of processor time finishes. */
   private static final double LEAST_PER_NANO = 4 / 1e9;
 
   /**
@@ -54,16 +54,13 @@ public final class Lane {
   /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
   private static final int FLOOD_PER_SERVED = 3;
 
-  /**
-   * Until it has finished so many, a loop is slow only because its code is not yet compiled. Its
-   * promises are then limited only by the requests' deadlines.
-   */
+  /** Until it has finished so many, a loop may be slow only because it is not yet compiled. */
   private static final int COLD_REQUESTS = 5000;
 
-  /** The first take about a second, so more who waited for them would only be refused late. */
-  private static final int FIRST_REQUESTS = 100;
-
+  /** A shedding lane's room starts small, and grows with each request that it finishes. */
   private static final int FIRST_ROOM = 32;
+
+  private static final int ROOM_PER_FINISHED = 4;
 
   /** Time, so that a simulation can stand in for it. */
   public interface Clock {
@@ -236,8 +233,8 @@ public final class Lane {
   }
 
   /** How long to hold a refusal back: see {@link RefusalSpacing}. */
-  public synchronized long spaceRefusal() {
-    return spacing.holdNanos(pace.perNano(), clock.nanos());
+  public synchronized long spaceRefusal(long sinceLastNanos) {
+    return spacing.holdNanos(sinceLastNanos, pace.perNano(), clock.nanos());
   }
 
   /**
@@ -249,14 +246,12 @@ public final class Lane {
         && demand.perNano() > FLOOD_PER_SERVED * pace.perNano();
   }
 
+  /** Patient requests may also wait for a cold loop, for as long as it could take at worst. */
   private boolean canPromise(double patienceNanos, long now) {
-    double nanos =
-        pace.total() < COLD_REQUESTS
-            ? patienceNanos
-            : Math.min(patienceNanos, (double) PROMISED_NANOS);
+    double likely = pace.perNano() * Math.min(patienceNanos, (double) PROMISED_NANOS);
+    double sure = pace.total() < COLD_REQUESTS ? LEAST_PER_NANO * patienceNanos : 0;
     return !isFlooded(now)
-        && running.size() + waiting
-            < Math.min(size.width(), Math.max(LEAST_PER_NANO, pace.perNano()) * nanos);
+        && running.size() + waiting < Math.min(size.width(), Math.max(likely, sure));
   }
 
   /** Whether the next to start has waited for no longer than this. */
@@ -265,19 +260,12 @@ public final class Lane {
         || now - queues.firstEntry().getValue().element().sinceNanos <= (long) nanos;
   }
 
-  /** Its loop is so slow to read requests that a wait on top would make their refusals late. */
-  private boolean isNewAndStarved(long now) {
-    return pace.total() < FIRST_REQUESTS && width.behindNanos(now) > STANDING_NANOS;
-  }
-
   private boolean hasRoom(Object client, long now) {
-    if (isNewAndStarved(now)) {
-      return false;
-    }
-    int room =
+    long wanted =
         isShedding(now)
-            ? Math.clamp((long) (pace.perNano() * TARGET_DELAY_NANOS), LEAST_ROOM, size.room())
-            : pace.total() < FIRST_REQUESTS && size.sheds() ? FIRST_ROOM : size.room();
+            ? (long) (pace.perNano() * TARGET_DELAY_NANOS)
+            : size.sheds() ? FIRST_ROOM + ROOM_PER_FINISHED * pace.total() : size.room();
+    long room = Math.min(size.room(), Math.max(LEAST_ROOM, wanted));
     ArrayDeque<Ticket> own = queues.get(client);
     // A newcomer waits for one turn of each other client, however long their queues are.
     return own == null ? queues.size() < room : own.size() < room / queues.size();
@@ -348,7 +336,8 @@ public final class Lane {
 
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
-    long mostWaitNanos = isNewAndStarved(now) ? 0 : MOST_WAIT_NANOS;
+    // A loop that is late was about as late in reading the request.
+    long mostWaitNanos = MOST_WAIT_NANOS - width.lateNanos(now);
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(ArrayDeque::stream)

@@ -22,6 +22,7 @@ final class Width {
   private final int most;
   private int current;
   private long behindNanos;
+  private long lastLateNanos;
   private long dueNanos;
   private boolean timing;
 
@@ -41,7 +42,8 @@ final class Width {
   }
 
   void timerRang(long now) {
-    behindNanos = behindNanos(now);
+    lastLateNanos = overdueNanos(now);
+    behindNanos += lastLateNanos;
     timing = false;
   }
 
@@ -51,7 +53,16 @@ final class Width {
 
   /** For how long in all the loop has been seen to be behind. */
   long behindNanos(long now) {
-    return behindNanos + (timing && now - dueNanos > LATE_NANOS ? now - dueNanos : 0);
+    return behindNanos + overdueNanos(now);
+  }
+
+  /** How far behind the loop is, or was when its timer last rang. */
+  long lateNanos(long now) {
+    return Math.max(lastLateNanos, overdueNanos(now));
+  }
+
+  private long overdueNanos(long now) {
+    return timing && now - dueNanos > LATE_NANOS ? now - dueNanos : 0;
   }
 
   /**

@@ -184,8 +184,9 @@ public final class Call implements AutoCloseable {
   }
 
   private HindsightException heldBack(HindsightException refusal, Lane lane) {
-    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long holdNanos = lane.spaceRefusal();
+    long sinceLastNanos = exchange.nanosSinceRefusal();
+    if (sinceLastNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+      long holdNanos = lane.spaceRefusal(sinceLastNanos);
       if (holdNanos > 0) {
         Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
       }

@@ -38,6 +38,7 @@ class LaneTest implements Lane.Clock {
   private long timeoutNanos = 300 * SECOND;
   private long now;
   private long lateNanos;
+  private long mostWaitNanos;
   private long serverFreeNanos;
   private long costNanos = SECOND / CAPACITY;
 
@@ -71,6 +72,7 @@ class LaneTest implements Lane.Clock {
           .admitted()
           .thenAccept(
               ticket -> {
+                mostWaitNanos = Math.max(mostWaitNanos, now - arrival);
                 serverFreeNanos = Math.max(now, serverFreeNanos) + costNanos;
                 promptlyAfter(
                     serverFreeNanos - now,
@@ -108,23 +110,26 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
-  void aWaitEndsOnTimeHoweverFarBehindTheLoopIs() {
+  void aLoopThatIsFarBehindEndsAWaitSooner() {
     IntStream.range(0, 100).forEach(_ -> lane.enter("a", 0, timeoutNanos).leave());
+    lateNanos = 2 * SECOND;
 
-    assertEquals((double) SECOND, nanosUntilAWaiterIsRefused(96), 100.0 * MILLI);
+    assertEquals(SECOND / 2.0, nanosUntilAWaiterIsRefused(96), 100.0 * MILLI);
   }
 
   @Test
-  void aNewLoopThatFallsFarBehindLetsNobodyWaitWithoutAPromise() {
-    promptlyAfter(700 * MILLI, () -> arrive("late"));
-    promptlyAfter(700 * MILLI + 1, () -> refused.add("a moment later"));
+  void aMomentOfSpeedOnAColdLoopPromisesNobodyALongWait() {
+    timeoutNanos = 10 * SECOND;
+    lateNanos = 200 * MILLI;
+    costNanos = SECOND / 100;
+    offer("a", 150.0 / CAPACITY, 0, 8);
+    promptlyAfter(SECOND, () -> costNanos = SECOND / 10);
+    run();
 
-    assertEquals(SECOND / 2.0, nanosUntilAWaiterIsRefused(Width.LEAST), 100.0 * MILLI);
-    assertEquals(List.of("late", "a moment later"), refused);
+    assertTrue(mostWaitNanos < 3 * SECOND / 2, mostWaitNanos / MILLI + " ms");
   }
 
   private double nanosUntilAWaiterIsRefused(int running) {
-    lateNanos = 2 * SECOND;
     timeoutNanos = 10 * SECOND;
     IntStream.range(0, running).forEach(_ -> lane.enter("a", 0, timeoutNanos));
     CompletableFuture<Long> refusedNanos =
@@ -348,13 +353,20 @@ class LaneTest implements Lane.Clock {
   void refusalsAreSpacedOnlyWhenTheyFlood() {
     for (int i = 0; i < 4000; i++) {
       now += SECOND / 4000;
-      assertEquals(0, lane.spaceRefusal());
+      assertEquals(0, lane.spaceRefusal(SECOND / 2));
     }
     long last = 0;
     for (int i = 0; i < 20_000; i++) {
-      last = lane.spaceRefusal();
+      last = lane.spaceRefusal(SECOND / 2);
     }
     assertEquals(1000, last / MILLI);
+  }
+
+  @Test
+  void aConnectionThatAsksAgainAtOnceIsRefusedAfterAGap() {
+    assertEquals(15 * MILLI, lane.spaceRefusal(5 * MILLI));
+    now += SECOND;
+    assertEquals(0, lane.spaceRefusal(30 * MILLI));
   }
 
   @Test
