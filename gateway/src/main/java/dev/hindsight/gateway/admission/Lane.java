@@ -233,8 +233,8 @@ public final class Lane {
   }
 
   /** How long to hold a refusal back: see {@link RefusalSpacing}. */
-  public synchronized long spaceRefusal(long sinceLastNanos) {
-    return spacing.holdNanos(sinceLastNanos, pace.perNano(), clock.nanos());
+  public synchronized long spaceRefusal() {
+    return spacing.holdNanos(pace.perNano(), clock.nanos());
   }
 
   /**

@@ -8,12 +8,6 @@ import java.util.concurrent.TimeUnit;
  * client whose refusals are held back runs out of connections.
  */
 final class RefusalSpacing {
-  /**
-   * The least time between two refusals on one connection. Unlike a fixed hold, it costs nothing to
-   * a client that uses its connections in turn, since each is idle for about as long anyway.
-   */
-  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   private static final int PER_SERVED = 7;
   private static final double LEAST_PER_NANO = 5_000 / 1e9;
 
@@ -26,17 +20,13 @@ final class RefusalSpacing {
     freeNanos = now;
   }
 
-  /**
-   * Counts a refusal, and says how long to hold it back.
-   *
-   * @param sinceLastNanos the time since its connection was last refused
-   */
-  long holdNanos(long sinceLastNanos, double servedPerNano, long now) {
+  /** Counts a refusal, and says how long to hold it back. */
+  long holdNanos(double servedPerNano, long now) {
     long earliest = now - CREDIT_NANOS;
     long due = freeNanos - earliest > 0 ? freeNanos : earliest;
     if (due - now < Lane.MOST_WAIT_NANOS) {
       freeNanos = due + (long) (1 / Math.max(LEAST_PER_NANO, PER_SERVED * servedPerNano));
     }
-    return Math.max(0, Math.max(GAP_NANOS - sinceLastNanos, due - now));
+    return Math.max(0, due - now);
   }
 }

@@ -184,9 +184,8 @@ public final class Call implements AutoCloseable {
   }
 
   private HindsightException heldBack(HindsightException refusal, Lane lane) {
-    long sinceLastNanos = exchange.nanosSinceRefusal();
-    if (sinceLastNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long holdNanos = lane.spaceRefusal(sinceLastNanos);
+    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+      long holdNanos = lane.spaceRefusal();
       if (holdNanos > 0) {
         Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
       }

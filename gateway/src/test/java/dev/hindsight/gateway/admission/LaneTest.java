@@ -353,20 +353,13 @@ class LaneTest implements Lane.Clock {
   void refusalsAreSpacedOnlyWhenTheyFlood() {
     for (int i = 0; i < 4000; i++) {
       now += SECOND / 4000;
-      assertEquals(0, lane.spaceRefusal(SECOND / 2));
+      assertEquals(0, lane.spaceRefusal());
     }
     long last = 0;
     for (int i = 0; i < 20_000; i++) {
-      last = lane.spaceRefusal(SECOND / 2);
+      last = lane.spaceRefusal();
     }
     assertEquals(1000, last / MILLI);
-  }
-
-  @Test
-  void aConnectionThatAsksAgainAtOnceIsRefusedAfterAGap() {
-    assertEquals(15 * MILLI, lane.spaceRefusal(5 * MILLI));
-    now += SECOND;
-    assertEquals(0, lane.spaceRefusal(30 * MILLI));
   }
 
   @Test
