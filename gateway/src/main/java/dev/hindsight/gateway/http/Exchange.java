@@ -10,7 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
@@ -183,10 +182,9 @@ public final class Exchange {
 
   /** The body as it comes, of any length. Reading it waits. */
   public InputStream stream() {
-    if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)
-        && !HttpUtil.isContentLengthSet(request)) {
-      // Netty would take the body to be empty.
-      throw new HindsightException(ErrorCode.BAD_REQUEST, "an HTTP/1.0 body needs Content-Length");
+    if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {
+      // Netty would take the body to be empty, and a PUT would empty its graph.
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
     }
     response.inviteBody();
     return body;

@@ -346,6 +346,10 @@ class HttpServerTest {
     try (TestServer server =
         new TestServer(exchange -> exchange.response().json(200, exchange.stream() != null))) {
       assertTrue(server.talk("PUT / HTTP/1.0\r\n\r\n").contains("needs Content-Length"));
+      assertTrue(
+          server
+              .talk("PUT / HTTP/1.1\r\nConnection: close\r\n\r\n")
+              .contains("needs Content-Length"));
     }
   }
 }
