@@ -141,6 +141,19 @@ class QueryEngineTest {
             .code());
   }
 
+  @Test
+  void moreConstantsThanAReplicaTakesAreRefusedAtTheGateway() {
+    insert(0, "a p 1");
+    String list =
+        IntStream.rangeClosed(0, 1 << 20)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(","));
+    String query = PREFIX + "SELECT ?d { ?d :p ?n FILTER(?n IN (" + list + ")) }";
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED,
+        assertThrows(HindsightException.class, () -> stores.select(query)).code());
+  }
+
   /** No outer variable is bound, so the inner filter must not see the inner bindings either. */
   private static String unboundInExists(int variables) {
     String optionals = "";

@@ -142,7 +142,9 @@ class LoadsTest extends OnSmallCluster {
     assertEquals(List.of("1"), allowing.rows(service));
     assertEquals(
         "502 SERVICE_FAILED", allowing.query(service.replace("/sparql", "/nothing")).problem());
-    allowing.update(load).ok();
+    String unreadable = load.replace("/data?store=b", "/sparql?query=SELECT*%7B%7D&format=csv");
+    assertEquals("415 UNSUPPORTED_MEDIA_TYPE", allowing.update(unreadable).problem());
+    allowing.update(unreadable.replace("LOAD", "LOAD SILENT") + " ; " + load).ok();
     assertEquals(4, client.quads().size());
   }
 
