@@ -157,6 +157,15 @@ class AccessTest extends OnSmallCluster {
   }
 
   @Test
+  void anUpdateThatIsRefusedForItsTokenSaysThatItWasNotApplied() {
+    for (String target : List.of("/sparql", "/update")) {
+      Client.Reply reply =
+          anonymous.token("wrong").send("POST", target, "application/sparql-update", "CLEAR ALL");
+      assertEquals("WRITE_NOT_APPLIED", reply.json().path("outcome").asText(), reply.body());
+    }
+  }
+
+  @Test
   void aStoresAdministratorGrantsNoMoreThanItHas() {
     Client owner = issue(root, "{'name': 'owner', 'admin': ['b'], 'write': ['a']}");
     issue(owner, "{'name': 'guest', 'read': ['b']}");

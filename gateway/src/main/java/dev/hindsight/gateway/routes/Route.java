@@ -56,9 +56,14 @@ enum Route {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  boolean writes(String method) {
-    return (this == UPDATE || this == DATA || this == LOAD)
-        && !method.equals("GET")
-        && !method.equals("HEAD");
+  /** As far as the request's head shows. A form may yet turn out to hold an update. */
+  boolean writes(Exchange exchange) {
+    return !exchange.method().equals("GET")
+        && !exchange.method().equals("HEAD")
+        && switch (this) {
+          case UPDATE, DATA, LOAD -> true;
+          case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
+          default -> false;
+        };
   }
 }

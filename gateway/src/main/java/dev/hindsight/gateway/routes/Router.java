@@ -71,7 +71,7 @@ public final class Router implements Consumer<Exchange> {
       }
       case READY -> ready(exchange);
       default -> {
-        if (route.writes(exchange.method())) {
+        if (route.writes(exchange)) {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
         try (Call call = new Call(backend, exchange)) {

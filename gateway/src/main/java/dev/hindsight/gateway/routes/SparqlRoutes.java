@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes a query in the same ways. */
 record SparqlRoutes(Learner learner) {
   private static final String QUERY_TYPE = "application/sparql-query";
-  private static final String UPDATE_TYPE = "application/sparql-update";
+  static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
   private static final AsciiString SHAPE = AsciiString.cached("Hindsight-Shape");
   private static final Logger SLOW_LOG = LoggerFactory.getLogger("slow-queries");
@@ -46,9 +46,10 @@ record SparqlRoutes(Learner learner) {
     }
     boolean posted = exchange.method().equals("POST");
     String type = posted ? exchange.mediaType() : "";
-    if (type.equals(UPDATE_TYPE)) {
-      exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
-    } else if (posted && !type.equals(QUERY_TYPE) && !type.equals(Exchange.FORM)) {
+    if (posted
+        && !type.equals(QUERY_TYPE)
+        && !type.equals(UPDATE_TYPE)
+        && !type.equals(Exchange.FORM)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED_MEDIA_TYPE,
           "the Content-Type must be %s, %s or %s"
