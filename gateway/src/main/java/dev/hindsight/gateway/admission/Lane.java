@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A shedding lane tells a burst from overload by whether its queue drains. Once the queue has
  * stood for {@link #STANDING_NANOS}, or plainly will, the room shrinks to what the lane has lately
  * been finishing in {@link #TARGET_DELAY_NANOS}, until refusals have stopped for a while. Those
- * already waiting are still served, unless they have waited for {@link #MOST_WAIT_NANOS}.
+ * already waiting are still served, unless they have waited for {@link #UNPROMISED_WAIT_NANOS}.
  *
  * <p>Such a lane runs only as many as its event loop keeps up with: see {@link Width}. The places
  * that it leaves empty go to waiters that it expects to start soon, and those are never refused. So
@@ -46,6 +46,9 @@ public final class Lane {
    * No request is refused once it is older than this, since that would be neither quick nor cheap.
    */
   public static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Outlasts a stall that is not yet overload, with time to catch up. */
+  private static final long UNPROMISED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -337,7 +340,7 @@ public final class Lane {
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
     // A loop that is late was about as late in reading the request.
-    long mostWaitNanos = MOST_WAIT_NANOS - width.lateNanos(now);
+    long mostWaitNanos = UNPROMISED_WAIT_NANOS - width.lateNanos(now);
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(ArrayDeque::stream)

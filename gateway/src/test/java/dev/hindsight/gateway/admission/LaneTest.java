@@ -114,7 +114,7 @@ class LaneTest implements Lane.Clock {
     IntStream.range(0, 100).forEach(_ -> lane.enter("a", 0, timeoutNanos).leave());
     lateNanos = 2 * SECOND;
 
-    assertEquals(SECOND / 2.0, nanosUntilAWaiterIsRefused(96), 100.0 * MILLI);
+    assertEquals(400.0 * MILLI, nanosUntilAWaiterIsRefused(96), 100.0 * MILLI);
   }
 
   @Test
