@@ -18,10 +18,13 @@ public final class Admission {
   /** A query that is predicted to need more processor time than this is heavy. */
   public static final double HEAVY_MICROS = 100_000;
 
-  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, 0.125);
-  private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, 0.125);
+  /** The share of its timeout that a light request may be expected to wait for. */
+  static final double WAIT_SHARE = 0.125;
+
+  private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, WAIT_SHARE);
+  private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, WAIT_SHARE);
   private static final Lane.Size LOADS = new Lane.Size(4, 0, 256, 0.5);
-  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, 0.125);
+  private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, WAIT_SHARE);
   private static final int HEAVY_ROOM = 32;
   private static final int CONTENDED_LANES = 16;
 
@@ -36,6 +39,7 @@ public final class Admission {
   private record StoreOnLoop(String store, EventExecutor loop) {}
 
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
+  private final Seniority seniority = new Seniority();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
@@ -65,6 +69,10 @@ public final class Admission {
   /** Where updates that have conflicted over the same key take turns. */
   public Lane contended(int key) {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  }
+
+  public Seniority seniority() {
+    return seniority;
   }
 
   /** Where light queries go that need an overloaded store, so that they hold up no others. */

@@ -163,8 +163,7 @@ public final class Call implements AutoCloseable {
 
   private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
     try {
-      return lane.enter(
-          client, ageNanos, TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - ageNanos());
+      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos());
     } catch (HindsightException refusal) {
       throw heldBack(refusal, lane);
     }
@@ -191,6 +190,10 @@ public final class Call implements AutoCloseable {
       }
     }
     return refusal;
+  }
+
+  public long timeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 
   private long ageNanos() {

@@ -71,6 +71,10 @@ final class Pending implements Transaction, AutoCloseable {
     return !reads.isEmpty();
   }
 
+  Set<ReadSet.Entry> reads() {
+    return reads;
+  }
+
   /** The same for updates that start by reading the same thing. */
   int contentionKey() {
     return reads.iterator().next().hashCode();

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.Seniority;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.sparql.Queries;
@@ -25,7 +26,11 @@ public final class Updates {
   public static long run(Call call, String text) {
     Commits commits = new Commits(call, () -> text + targetOf(call));
     Consumer<UpdateRun> operations = call.parse(text, () -> parse(text));
-    return commits.unlessRepeated(() -> attempt(call, commits, operations));
+    try {
+      return commits.unlessRepeated(() -> attempt(call, commits, operations));
+    } finally {
+      call.backend().admission().seniority().withdraw(call);
+    }
   }
 
   /** The parameters that change what a text does. Keys that were stored with none still match. */
@@ -36,10 +41,18 @@ public final class Updates {
   }
 
   private static long attempt(Call call, Commits commits, Consumer<UpdateRun> operations) {
+    Seniority seniority = call.backend().admission().seniority();
     for (int attempt = 1; ; attempt++) {
       int contentionKey;
+      Seniority.Claim claim;
       try (Pending pending = new Pending()) {
         operations.accept(new UpdateRun(call, commits.store(), pending));
+        claim =
+            new Seniority.Claim(
+                pending.reads(), call.exchange().arrivalNanos(), call.timeoutNanos());
+        if (attempt == 1) {
+          seniority.check(claim, System.nanoTime());
+        }
         try {
           return commits.commit(pending.toWrite(() -> call.catalog().version()));
         } catch (HindsightException failure) {
@@ -61,6 +74,7 @@ public final class Updates {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
       }
+      seniority.claim(call, claim);
       call.renewCatalog();
     }
   }
