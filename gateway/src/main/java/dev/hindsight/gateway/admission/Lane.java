@@ -291,7 +291,7 @@ public final class Lane {
   private boolean hasSpace(long now) {
     if (running.size() >= width.current()
         && slow < size.slowWidth()
-        && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * (long) pace.usualNanos())
+        && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * pace.usualNanos())
         && !running.getFirst().isHeldUp()) {
       running.removeFirst().state = State.SLOW;
       slow++;

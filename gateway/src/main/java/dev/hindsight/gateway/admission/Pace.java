@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.UsualTime;
 import java.util.concurrent.TimeUnit;
 
 /** How fast a lane finishes its requests. */
@@ -12,10 +13,9 @@ final class Pace {
   /** A stall explains a queue for this long. */
   private static final long STALL_NANOS = 5 * WINDOW_NANOS;
 
-  private static final double CREEP = 1.2;
-  private static final double LEAST_USUAL_NANOS = 50e6;
+  private static final long LEAST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private double usualNanos = LEAST_USUAL_NANOS;
+  private final UsualTime runTime = new UsualTime(LEAST_USUAL_NANOS);
   private long total;
   private long windowStartNanos;
   private int inWindow;
@@ -30,10 +30,7 @@ final class Pace {
   }
 
   void countOne(long startNanos, long now) {
-    usualNanos =
-        now - startNanos > usualNanos
-            ? usualNanos * CREEP
-            : Math.max(LEAST_USUAL_NANOS, usualNanos / CREEP);
+    runTime.add(Math.max(LEAST_USUAL_NANOS, now - startNanos));
     total++;
     inWindow++;
     long lengthNanos = now - windowStartNanos;
@@ -50,8 +47,8 @@ final class Pace {
   }
 
   /** Creeps toward the median time that a request runs for, if that is long. */
-  double usualNanos() {
-    return usualNanos;
+  long usualNanos() {
+    return runTime.nanos();
   }
 
   long total() {
