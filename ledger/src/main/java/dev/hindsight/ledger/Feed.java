@@ -28,6 +28,10 @@ final class Feed {
     known = Math.max(known, Math.max(news.known(), end));
   }
 
+  synchronized long known() {
+    return known;
+  }
+
   /** Goes on from a version that was reached without its changes. */
   synchronized void skipTo(long version) {
     if (version > end) {

@@ -103,7 +103,10 @@ public final class LedgerServer implements AutoCloseable {
     return current != null && current.isReady();
   }
 
-  /** "leader", "follower", "starting", "without a leader", or what it is waiting for. */
+  /**
+   * "leader", "follower", "starting", "without a leader", "falling behind", or what it is waiting
+   * for.
+   */
   public String state() {
     Member current = member;
     return current == null ? "starting" : current.state();

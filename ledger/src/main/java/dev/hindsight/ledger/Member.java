@@ -45,7 +45,10 @@ final class Member implements AutoCloseable {
   private static final long BARRIER_LIMIT_MILLIS = 2_000;
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** After this long without a leader, a member sends replicas on to one that may know more. */
+  /**
+   * After this long without a leader, or with its disk stalled while the others commit, a member
+   * sends replicas on to one that may know more.
+   */
   private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final long life = ThreadLocalRandom.current().nextLong();
@@ -202,7 +205,10 @@ final class Member implements AutoCloseable {
     if (lostCommits) {
       return "waiting for a rebuild: replicas hold commits that the ledger has lost";
     }
-    return cutOff ? "without a leader" : raft.getInfo().isLeader() ? "leader" : "follower";
+    if (cutOff) {
+      return raft.getInfo().getLeaderId() == null ? "without a leader" : "falling behind";
+    }
+    return raft.getInfo().isLeader() ? "leader" : "follower";
   }
 
   MemberStatus status() {
@@ -266,7 +272,8 @@ final class Member implements AutoCloseable {
   /** A trusted member's chores. */
   void tend() {
     long nowNanos = System.nanoTime();
-    if (raft.getInfo().getLeaderId() != null && !hasFailed()) {
+    boolean stuck = pulse.isStalled() && machine.feed().known() > machine.catalog().version();
+    if (raft.getInfo().getLeaderId() != null && !hasFailed() && !stuck) {
       ledNanos = nowNanos;
     }
     cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;

@@ -4,12 +4,16 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +58,8 @@ final class Pulse implements RaftSender.Advice, AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("ledger-pulse").daemon().unstarted(this::run);
   private volatile boolean closed;
-  private volatile boolean handingOver;
+  private volatile @Nullable String heir;
+  private volatile long diskWaitMillis;
   private volatile long restUntilMillis = nowMillis();
   private volatile long termBeganMillis = nowMillis();
   private long term;
@@ -75,7 +80,7 @@ final class Pulse implements RaftSender.Advice, AutoCloseable {
   Vitals vitals() {
     DivisionInfo info = raft.getInfo();
     return new Vitals(
-        info.isLeader() && gate.takesAppends() ? info.getCurrentTerm() : 0,
+        info.isLeader() && gate.takesAppends() && !isHandingOver() ? info.getCurrentTerm() : 0,
         gate.stage() == StartGate.Stage.TRUSTED,
         receiver.answered() < receiver.received(),
         raft.getRaftLog().getFlushIndex(),
@@ -83,8 +88,13 @@ final class Pulse implements RaftSender.Advice, AutoCloseable {
         succession.worstLagMillis());
   }
 
+  /** Whether it has been waiting for its disk for a tick or more. */
+  boolean isStalled() {
+    return diskWaitMillis > 0;
+  }
+
   boolean isHandingOver() {
-    return handingOver;
+    return heir != null;
   }
 
   @Override
@@ -138,12 +148,16 @@ final class Pulse implements RaftSender.Advice, AutoCloseable {
     long syncMillis = syncing.millis(log.getFlushIndex(), log.getNextIndex() - 1, nowMillis);
     long applyMillis = applying.millis(info.getLastAppliedIndex(), committed, nowMillis);
     long answerMillis = answering.millis(receiver.answered(), receiver.received(), nowMillis);
-    succession.tick(
-        Math.max(Math.max(syncMillis, answerMillis), applyMillis - SNAPSHOT_MILLIS), nowMillis);
-    if (info.isLeader() && !handingOver && nowMillis >= restUntilMillis) {
-      String successor = succession.successor(committed).orElse(null);
+    diskWaitMillis = Math.max(Math.max(syncMillis, answerMillis), applyMillis - SNAPSHOT_MILLIS);
+    succession.tick(diskWaitMillis, nowMillis);
+    if (info.isLeader() && nowMillis >= restUntilMillis) {
+      String chosen = heir;
+      String successor = chosen != null ? chosen : succession.successor(committed).orElse(null);
       if (successor != null) {
-        handOver(successor);
+        if (chosen == null) {
+          handOver(successor);
+        }
+        urge(successor);
       }
     }
   }
@@ -165,12 +179,33 @@ final class Pulse implements RaftSender.Advice, AutoCloseable {
                     0,
                     RaftPeerId.valueOf(successor),
                     HAND_OVER_TIMEOUT_MILLIS));
-    handingOver = true;
+    heir = successor;
     handed.whenComplete(
         (_, _) -> {
           restUntilMillis = nowMillis() + HAND_OVER_REST_MILLIS;
-          handingOver = false;
+          heir = null;
         });
+  }
+
+  /**
+   * Ratis says it once, a round trip after the last entry, when a slow network may have made the
+   * successor a candidate, which refuses. It also refuses a word that is early or of an old term.
+   */
+  private void urge(String successor) {
+    TermIndex last = raft.getRaftLog().getLastEntryTermIndex();
+    if (last != null) {
+      StartLeaderElectionRequestProto word =
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(
+                  ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                      raft.getMemberId(), RaftPeerId.valueOf(successor)))
+              .setLeaderLastEntry(last.toProto())
+              .build();
+      members.call(
+          successor,
+          Request.RAFT_STAND.begin().bytes(word.toByteArray()).toBytes(),
+          HAND_OVER_TIMEOUT_MILLIS);
+    }
   }
 
   @Override

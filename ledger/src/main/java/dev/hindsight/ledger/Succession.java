@@ -46,6 +46,7 @@ final class Succession {
     long askedMillis;
     long heardMillis;
     long roundTripMillis;
+    boolean straggles;
     @Nullable Vitals vitals;
 
     Peer(String name) {
@@ -107,6 +108,9 @@ final class Succession {
             .limit(majority - 1)
             .max()
             .orElse(0);
+    others.forEach(
+        peer ->
+            peer.straggles = peer.waitMillis(nowMillis) > 2 * majorityWaitMillis + PRESENT_MILLIS);
     ticks++;
     waits[(int) (ticks % LAG_TICKS)] = Math.max(diskWaitMillis, majorityWaitMillis);
     ownWaits[(int) (ticks % LAG_TICKS)] = self.waitMillis(nowMillis);
@@ -157,6 +161,7 @@ final class Succession {
     }
     List<Rival> voters =
         others.stream()
+            .filter(peer -> !peer.straggles)
             .flatMap(
                 peer -> Optional.ofNullable(peer.vitals).map(v -> new Rival(peer.name, v)).stream())
             .filter(rival -> rival.vitals.votes() && rival.vitals.lagMillis() <= goodMillis)

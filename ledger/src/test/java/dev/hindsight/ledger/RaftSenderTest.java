@@ -27,6 +27,8 @@ final class RaftSenderTest {
   private static final RaftRpcRequestProto TO_L1 =
       RaftRpcRequestProto.newBuilder().setReplyId(RaftPeerId.valueOf("l1").toByteString()).build();
 
+  private final StartGate gate = new StartGate(2, null);
+
   /** A slower machine only makes the rest longer. */
   @Test
   void aFailedSnapshotTransferIsNotRepeatedAtOnce() {
@@ -93,8 +95,28 @@ final class RaftSenderTest {
     }
   }
 
-  private static RaftSender sender(LocalNetworks networks) {
-    StartGate gate = new StartGate(2, null);
+  /** Ratis stops only for a failed command, and not if the first entry of its term fails. */
+  @Test
+  void aLeaderWhoseLogHasFailedSendsNoHeartbeat() {
+    try (LocalNetworks networks = new LocalNetworks()) {
+      networks
+          .start("l1")
+          .serve(Service.LEDGER, _ -> CompletableFuture.completedFuture(new byte[0]));
+      RaftSender sender = sender(networks);
+      sender.leads(
+          fake(LeaderState.class, (_, _, _) -> true),
+          fake(FollowerInfo.class, (_, _, _) -> RaftPeerId.valueOf("l1")));
+      gate.fail();
+
+      assertThrows(
+          IOException.class,
+          () ->
+              sender.appendEntries(
+                  AppendEntriesRequestProto.newBuilder().setServerRequest(TO_L1).build()));
+    }
+  }
+
+  private RaftSender sender(LocalNetworks networks) {
     gate.trust();
     return new RaftSender(new Members(networks.start("l0"), List.of("l0", "l1")), gate);
   }

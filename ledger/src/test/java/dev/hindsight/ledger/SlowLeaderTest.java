@@ -2,8 +2,12 @@ package dev.hindsight.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +42,28 @@ final class SlowLeaderTest {
 
       assertNotEquals(frozen, ledger.leader());
       assertEquals("set", ledger.read().settings().get("marker"));
+    }
+  }
+
+  /** It would tell a replica that it has missed nothing, and knows no newer layout. */
+  @Test
+  void aFollowerWhoseDiskIsFrozenSendsReplicasOnToAnother() {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, 3);
+        logs) {
+      String frozen = ledger.followers().getFirst();
+      logs.freeze(frozen);
+      awaitCommit(ledger);
+
+      ledger.awaitState(frozen, "falling behind");
+
+      Members members = new Members(ledger.networks.start("replica"), ledger.names);
+      byte[] lookUp = Request.LAYOUT.begin().signed(-1).number(0).toBytes();
+      assertEquals(
+          ErrorCode.NOT_READY,
+          assertThrows(
+                  HindsightException.class, () -> Fiber.await(members.call(frozen, lookUp, 60_000)))
+              .code());
     }
   }
 

@@ -105,6 +105,14 @@ final class SuccessionTest {
   }
 
   @Test
+  void whatAMemberSaidBeforeItFellSilentDoesNotCount() {
+    pass(1, 0);
+    roundTrips.put("b", 8_000L);
+    pass(5, 1_000);
+    assertEquals(Optional.empty(), successor());
+  }
+
+  @Test
   void aMemberThatWasSlowLeavesElectionsToOthersForTenSeconds() {
     pass(10, 1_000);
     pass(90, 0);
