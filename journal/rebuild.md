@@ -1,7 +1,7 @@
 # What a rebuilt ledger can know
 
 **Problem.** `ledger-rebuild` is for a ledger whose majority has lost its data. It should keep every acknowledged write, and open nothing that was closed.
-Two holes were found: one by rereading the manual's caveats, and one by the fault checker's first `lost-ledger` run (seed 4901).
+Three holes were found: one by rereading the manual's caveats, and two by the fault checker's first runs of `lost-ledger`.
 
 ## Revoked tokens came back
 
@@ -33,3 +33,11 @@ A staged batch looks the same whether its write was acknowledged, refused after 
 
 Only the last was built. So "every acknowledged write" holds if the replicas outlive the ledger by a moment, and not if all crash at once and a majority of the ledger's disks
 never comes back. That is outside the fault model. The second option is the one to measure if a user needs it.
+
+## Old answers from an empty ledger
+
+In seed 5005 all three members were wiped while the gateways ran on. They formed a new ledger at version 0, and served for 0.8 s until replicas reported. A gateway took
+that as proof that nothing was newer than its own catalog, and gave 157 answers that lacked two acknowledged writes. We had thought this case closed, but the
+guard for an empty ledger looked only at the gateway's own catalog, so it protected gateways that had just started. The reader even wrote its version back to the new members.
+
+Rounds never go backwards in a sound ledger. So a reader now disbelieves a majority, or a relay, that knows less than its own last round returned.

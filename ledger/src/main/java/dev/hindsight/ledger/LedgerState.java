@@ -111,7 +111,7 @@ public final class LedgerState {
       return earlier;
     }
     return id.begin() > catalog.version()
-        ? invalid("write " + id + " began at a version that does not exist")
+        ? new Refused(Reason.EXPIRED, "the ledger has lost the version that the write began at")
         : firstTime.get();
   }
 

@@ -35,8 +35,8 @@ public sealed interface Outcome {
     GRAPH_HOME,
     ABORTED,
     /**
-     * The id is below the floor, so it cannot commit now, and the ledger has forgotten whether it
-     * did. A client gives this only if it knows that it did not.
+     * The id is below the floor or beyond the last version, so it cannot commit now, and the ledger
+     * has forgotten whether it did. A client gives this only if it knows that it did not.
      */
     EXPIRED,
     /** Too few of the new voters hold the shard's commits yet. Try again soon. */

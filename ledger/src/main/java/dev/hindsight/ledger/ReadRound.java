@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       round can return less.
  * </ol>
  *
- * <p>The other members are asked only when one of the first fails or is slow.
+ * <p>The other members are asked only when one of the first fails or is slow. A majority that knows
+ * less than an earlier round returned has lost its data, and is neither believed nor told.
  */
 final class ReadRound {
   record Result(Catalog catalog, long paceNanos) {}
@@ -45,6 +46,7 @@ final class ReadRound {
   private final Members members;
   private final CatalogCopy copy;
   private final long readerId;
+  private final long returnedBefore;
   private final ScheduledExecutorService home;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final Map<String, Long> known = new HashMap<>();
@@ -56,10 +58,16 @@ final class ReadRound {
   private boolean askedAll;
   private String lastFailure = "no reply in time";
 
-  ReadRound(Members members, CatalogCopy copy, long readerId, ScheduledExecutorService home) {
+  ReadRound(
+      Members members,
+      CatalogCopy copy,
+      long readerId,
+      long returnedBefore,
+      ScheduledExecutorService home) {
     this.members = members;
     this.copy = copy;
     this.readerId = readerId;
+    this.returnedBefore = returnedBefore;
     this.home = home;
   }
 
@@ -127,7 +135,12 @@ final class ReadRound {
     copy.follow(news);
     known.merge(member, news.known(), Math::max);
     if (target == Long.MAX_VALUE && known.size() >= members.majority()) {
-      target = Collections.max(known.values());
+      long highest = Collections.max(known.values());
+      if (highest >= returnedBefore) {
+        target = highest;
+      } else {
+        lastFailure = "it has gone back to version " + highest + ", and needs a rebuild";
+      }
     }
     if (chosen == null && copy.version() >= target) {
       chosen = copy.catalog();

@@ -46,12 +46,13 @@ final class RelayedRounds {
 
   private CompletableFuture<ReadRound.Result> ask(String relay) {
     byte[] request = Request.READ.begin().fixed(readerId).signed(copy.version()).toBytes();
+    long confirmedBefore = confirmed.get();
     return relays
         .call(relay, request, CALL_TIMEOUT_MILLIS)
-        .thenApply(reply -> answered(relay, new Decoder(reply)));
+        .thenApply(reply -> answered(relay, confirmedBefore, new Decoder(reply)));
   }
 
-  private ReadRound.Result answered(String relay, Decoder reply) {
+  private ReadRound.Result answered(String relay, long confirmedBefore, Decoder reply) {
     long paceNanos = reply.number();
     News news = News.decode(reply);
     confirmed.accumulateAndGet(news.known(), Math::max);
@@ -61,9 +62,10 @@ final class RelayedRounds {
     copy.follow(news);
     Catalog catalog = copy.catalog();
     if (catalog == null
+        || news.known() < confirmedBefore
         || catalog.version() < news.known()
         || catalog.version() > confirmed.get()) {
-      // A member has told this copy of a version that a later round might miss.
+      // The ledger has lost commits, or a member told of a version that a later round might miss.
       throw new HindsightException(
           ErrorCode.NOT_READY, relay + " is at version " + news.known() + ", behind this node");
     }

@@ -79,11 +79,15 @@ final class Snapshots {
     beganNanos = System.nanoTime();
     // Asking more nodes helps when one is slow. When all are, it only slows them further.
     long slackNanos = 2 * roundTime.nanos();
+    Catalog last = latest;
+    long returnedBefore = last == null ? -1 : last.version();
     rounds
         .run(
             home,
             slackNanos,
-            () -> new ReadRound(members, copy, readerId, home).run(paceNanos + slackNanos))
+            () ->
+                new ReadRound(members, copy, readerId, returnedBefore, home)
+                    .run(paceNanos + slackNanos))
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {

@@ -12,6 +12,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,6 +243,34 @@ class LedgerFaultsTest {
 
     rebuild(0);
     assertEquals(500, ledger.read().lastCommit(0));
+  }
+
+  @Test
+  void aReaderThatHasSeenMoreDoesNotBelieveALedgerThatLostEverything() throws IOException {
+    ledger = new TestLedger(root, 3);
+    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
+    LedgerClient relayed =
+        LedgerClient.connect(ledger.networks.start("g"), ledger.names, List.of("relay"));
+    ledger.write(3);
+    long seen = Fiber.await(relayed.snapshot()).version();
+    Fiber.await(ledger.client.snapshot());
+
+    ledger.names.forEach(ledger::stop);
+    for (String name : ledger.names) {
+      ledger.wipe(name);
+      ledger.start(name);
+    }
+    ledger.awaitReady();
+    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
+
+    for (LedgerClient reader : List.of(ledger.client, relayed)) {
+      assertEquals(
+          ErrorCode.LEDGER_UNREACHABLE,
+          assertThrows(HindsightException.class, () -> Fiber.await(reader.snapshot())).code());
+    }
+    rebuild(0);
+    assertTrue(Fiber.await(ledger.client.snapshot()).version() > seen);
+    assertTrue(Fiber.await(relayed.snapshot()).version() > seen);
   }
 
   private void rebuild(int shard) {

@@ -69,7 +69,8 @@ class ReadRoundTest {
     ScheduledExecutorService home = Timers.current();
     return Fiber.await(
             CompletableFuture.supplyAsync(
-                    () -> new ReadRound(new Members(network, NAMES), copy, 1, home).run(0), home)
+                    () -> new ReadRound(new Members(network, NAMES), copy, 1, -1, home).run(0),
+                    home)
                 .join())
         .catalog()
         .version();

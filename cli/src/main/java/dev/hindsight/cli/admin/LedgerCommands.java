@@ -108,7 +108,7 @@ final class LedgerCommands {
           "The ledger has been rebuilt. "
               + (inDoubt == 0
                   ? "These replicas had no write in doubt."
-                  : "Up to %d of the last writes are lost, and may have been acknowledged: no replica had applied them."
+                  : "Up to %d writes were staged, but applied by no replica. Any of them that was acknowledged is lost."
                       .formatted(inDoubt)));
       if (config.tls()) {
         System.out.println("Every token has ended, the root token too. This one has admin on '*':");
