@@ -120,6 +120,16 @@ public final class Catalog {
     return statistics.epoch();
   }
 
+  /** True only if the loads and drifts between two catalogs were all of other predicates. */
+  public boolean hasSameCounts(Catalog other, Term predicate) {
+    for (long rest = summary.stores(predicate); rest != 0; rest &= rest - 1) {
+      if (!statistics.agreesWith(other.statistics, Long.numberOfTrailingZeros(rest), predicate)) {
+        return false;
+      }
+    }
+    return summary.agreesWith(other.summary, predicate);
+  }
+
   /** The same object until a setting changes. */
   public Map<String, String> settings() {
     return settings;

@@ -59,6 +59,13 @@ final class Statistics {
     return tallies.getOrDefault(new Key(store, predicate), NOTHING).now();
   }
 
+  /** Whether no epoch between the two was started by this store's count of this predicate. */
+  boolean agreesWith(Statistics other, int store, Term predicate) {
+    Key key = new Key(store, predicate);
+    return tallies.getOrDefault(key, NOTHING).atEpoch
+        == other.tallies.getOrDefault(key, NOTHING).atEpoch;
+  }
+
   Statistics after(CommitRecord.Effect effect) {
     Key key = new Key(effect.store(), effect.predicate());
     Tally old = tallies.getOrDefault(key, NOTHING);

@@ -78,6 +78,11 @@ public final class Summary {
     return entry.get(entry.objects, store);
   }
 
+  /** True only if both say the same of a predicate, as they do until it gains something. */
+  public boolean agreesWith(Summary other, Term predicate) {
+    return entry(predicate) == other.entry(predicate);
+  }
+
   Summary widened(int store, Term predicate, Namespaces subjects, Namespaces objects) {
     Entry old = entry(predicate);
     Namespaces oldSubjects = old.get(old.subjects, store);

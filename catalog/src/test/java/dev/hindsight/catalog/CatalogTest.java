@@ -187,7 +187,24 @@ class CatalogTest {
 
     assertEquals(1, catalog.statisticsEpoch());
     assertEquals(625, catalog.counts(0, NAME).subjects().distinct());
-    assertEquals(2, catalog.apply(insert(0, "urn:d:last")).statisticsEpoch());
+    Catalog drifted = catalog.apply(insert(0, "urn:d:last"));
+    assertEquals(2, drifted.statisticsEpoch());
+    assertFalse(drifted.hasSameCounts(catalog, NAME));
+  }
+
+  @Test
+  void aLoadChangesTheCountsOfItsOwnPredicatesAlone() {
+    Catalog before = Catalog.of(LAYOUT).apply(insert(0, "urn:d:1"));
+    Term other = Term.iri("urn:x:other");
+    Counts counts = new Counts(9, Degrees.NONE, Degrees.NONE);
+    CommitRecord load =
+        CommitRecord.builder().load(0, other, Namespaces.ANY, Namespaces.ANY, counts).build(ID);
+    Catalog once = before.apply(load);
+    Catalog twice = once.apply(load);
+
+    assertTrue(twice.hasSameCounts(before, NAME));
+    assertFalse(once.hasSameCounts(before, other));
+    assertFalse(twice.hasSameCounts(once, other));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.hindsight.query;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.Operators;
@@ -13,8 +14,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A plan ready to run. Keep it: it compiles itself again when the stores' summaries or layout
- * change.
+ * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the summary of
+ * one of its predicates.
  */
 public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
@@ -22,7 +23,7 @@ public final class PreparedPlan {
   /** The operators for one state of the catalog and one set of readable stores. */
   record Compiled(
       Summary summary,
-      long layoutEpoch,
+      Layout layout,
       long stores,
       PlanBuilder.Mode mode,
       Operator operator,
@@ -59,22 +60,21 @@ public final class PreparedPlan {
 
   Compiled compiled(Catalog catalog, long stores, PlanBuilder.Mode mode) {
     List<Compiled> known = variants;
-    long epoch = catalog.layout().epoch();
+    Summary summary = catalog.summary();
+    Layout layout = catalog.layout();
+    Compiled last = null;
     for (Compiled variant : known) {
-      if (variant.summary == catalog.summary()
-          && variant.layoutEpoch == epoch
-          && variant.stores == stores
-          && variant.mode == mode) {
-        return variant;
+      if (variant.layout == layout && variant.stores == stores && variant.mode == mode) {
+        last = variant;
       }
     }
-    // An update must hear of every key that it depends on, so there no pattern rules out another's.
-    Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS);
-    PlanBuilder.Built built =
-        PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+    if (last != null && last.summary == summary) {
+      return last;
+    }
     Compiled fresh =
-        new Compiled(
-            catalog.summary(), epoch, stores, mode, Operators.compile(built.plan()), built.slots());
+        last != null && stillFits(last, summary)
+            ? new Compiled(summary, layout, stores, mode, last.operator, last.slots)
+            : compile(catalog, stores, mode);
     variants =
         Stream.concat(
                 Stream.of(fresh),
@@ -82,5 +82,24 @@ public final class PreparedPlan {
             .limit(MAX_VARIANTS)
             .toList();
     return fresh;
+  }
+
+  /** All that the operators take from a summary is about the predicates of their patterns. */
+  private boolean stillFits(Compiled compiled, Summary summary) {
+    return outline.everyPredicate(predicate -> summary.agreesWith(compiled.summary, predicate));
+  }
+
+  private Compiled compile(Catalog catalog, long stores, PlanBuilder.Mode mode) {
+    // An update must hear of every key that it depends on, so there no pattern rules out another's.
+    Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS);
+    PlanBuilder.Built built =
+        PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+    return new Compiled(
+        catalog.summary(),
+        catalog.layout(),
+        stores,
+        mode,
+        Operators.compile(built.plan()),
+        built.slots());
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.Evaluator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,19 @@ public final class Outline {
   /** The item's triple pattern, if it is one. */
   public @Nullable Pattern pattern(int item) {
     return items.get(item).operation() instanceof Pattern pattern ? pattern : null;
+  }
+
+  /** Whether every pattern names its predicate, and each of those passes a test. */
+  public boolean everyPredicate(Predicate<Term> test) {
+    for (Item item : items) {
+      if (item.operation() instanceof Pattern pattern) {
+        Term predicate = pattern.fixedPredicate();
+        if (predicate == null || !test.test(predicate)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**

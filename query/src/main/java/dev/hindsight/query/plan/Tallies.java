@@ -13,7 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog's counts summed over stores. Sums are dear, so they are kept for a statistics epoch.
+ * The catalog's counts summed over stores. Sums are dear, so they are kept until their predicate
+ * starts a statistics epoch.
  */
 final class Tallies {
   private static final int MAX_SUMS = 20_000;
@@ -36,9 +37,22 @@ final class Tallies {
     Tallies known = BY_SUMMARY.getIfPresent(catalog.summary());
     if (known == null || known.catalog.statisticsEpoch() < catalog.statisticsEpoch()) {
       known = new Tallies(catalog);
+      BY_SUMMARY.asMap().values().forEach(known::inherit);
       BY_SUMMARY.put(catalog.summary(), known);
     }
     return known;
+  }
+
+  /** Otherwise every query after a load would wait for sums that the load has not changed. */
+  private void inherit(Tallies other) {
+    other.sums.forEach(
+        (key, tally) -> {
+          if (key.predicate != null
+              && !sums.containsKey(key)
+              && catalog.hasSameCounts(other.catalog, key.predicate)) {
+            sums.put(key, tally);
+          }
+        });
   }
 
   Counts total(Term predicate) {
