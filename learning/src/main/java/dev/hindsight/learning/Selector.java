@@ -156,6 +156,9 @@ final class Selector {
   }
 
   private Selection recost(Cell cell, Selection old, Catalog catalog) {
+    if (cell.shape.outline.everyPredicate(it -> catalog.hasSameCounts(old.catalog(), it))) {
+      return old.asOf(catalog);
+    }
     Choices oldBaseline = cell.cost(catalog, Estimates.CATALOG, old.baseline().choices());
     if (!moved(old.baseline().choices(), oldBaseline, UNTOUCHED_FACTOR)) {
       return old.asOf(catalog);
