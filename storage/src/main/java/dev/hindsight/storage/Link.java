@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.Tables.Ints;
 import java.util.ArrayList;
@@ -103,8 +104,9 @@ final class Link {
     Link[] searchedLinks = searched.stream().map(below::linkOf).toArray(Link[]::new);
     walked.addAll(segments);
     Slice scratch = new Slice();
+    Courtesy courtesy = new Courtesy();
     int id = 0;
-    for (TermUnion union = new TermUnion(walked); union.advance(); ) {
+    for (TermUnion union = new TermUnion(walked); union.advance(); courtesy.step()) {
       if (union.segment < walkedLinks.length) {
         id = walkedLinks[union.segment].id(union.ordinal);
         continue;
