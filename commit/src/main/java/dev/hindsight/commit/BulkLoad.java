@@ -5,7 +5,6 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.commit.protocol.Timers;
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -121,7 +120,6 @@ public final class BulkLoad {
     private final boolean deleting;
     private final Run.@Nullable Block[] blocks = new Run.Block[layout.shards().size()];
     private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
-    private final Courtesy courtesy = new Courtesy();
     private byte[] lastGraph = {};
     private int lastStore;
     private int heldBytes;
@@ -142,7 +140,6 @@ public final class BulkLoad {
 
     /** Copies a quad of encoded terms. */
     public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
-      courtesy.step();
       if (!Arrays.equals(
           lastGraph, 0, lastGraph.length, graph.array(), graph.offset(), graph.end())) {
         enter(graph.toTerm());

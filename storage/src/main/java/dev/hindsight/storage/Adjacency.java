@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.storage.Tables.Ints;
@@ -167,7 +166,6 @@ final class Adjacency {
     private final Column.Writer tags;
     private final StoredFile.Output output;
     private final Ints partKeys;
-    private final Courtesy courtesy = new Courtesy();
     private int partKeyCount;
     private int partRowCount;
     private int lastPredicate;
@@ -186,7 +184,6 @@ final class Adjacency {
     }
 
     void add(int predicate, int key, int value, int tag) throws IOException {
-      courtesy.step();
       if (predicate != lastPredicate) {
         finishPart();
         lastPredicate = predicate;

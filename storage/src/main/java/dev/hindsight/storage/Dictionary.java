@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -132,7 +131,6 @@ final class Dictionary {
     private final Encoder text = new Encoder();
     private final int[] shared = new int[BLOCK];
     private final int[] ends = new int[BLOCK];
-    private final Courtesy courtesy = new Courtesy();
     private int size;
 
     Writer(StoredFile.Output output, int terms, Tables tables) {
@@ -143,7 +141,6 @@ final class Dictionary {
     }
 
     void add(Slice term, long hash) throws IOException {
-      courtesy.step();
       int index = size++ & (BLOCK - 1);
       int common = 0;
       if (index > 0) {

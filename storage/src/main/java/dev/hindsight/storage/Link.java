@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.Tables.Ints;
 import java.util.ArrayList;
@@ -104,9 +103,8 @@ final class Link {
     Link[] searchedLinks = searched.stream().map(below::linkOf).toArray(Link[]::new);
     walked.addAll(segments);
     Slice scratch = new Slice();
-    Courtesy courtesy = new Courtesy();
     int id = 0;
-    for (TermUnion union = new TermUnion(walked); union.advance(); courtesy.step()) {
+    for (TermUnion union = new TermUnion(walked); union.advance(); ) {
       if (union.segment < walkedLinks.length) {
         id = walkedLinks[union.segment].id(union.ordinal);
         continue;

@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,7 +75,6 @@ final class Merge implements SegmentWriter.Content {
   private final int[] unionGraphs;
 
   private int unionSize;
-  private final Courtesy courtesy = new Courtesy();
   private int steps;
   private boolean hasDeletions;
 
@@ -135,7 +133,6 @@ final class Merge implements SegmentWriter.Content {
   }
 
   private void step() {
-    courtesy.step();
     if (steps++ % STEPS_PER_CHECK == 0) {
       checkCancelled.run();
     }

@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
@@ -18,7 +17,6 @@ public final class SegmentBuilder {
   private final Path directory;
   private final long memoryBytes;
   private final List<Path> files = new ArrayList<>();
-  private final Courtesy courtesy = new Courtesy();
   private LoadStatistics statistics = LoadStatistics.EMPTY;
   private QuadBuffer buffer = new QuadBuffer();
 
@@ -34,7 +32,6 @@ public final class SegmentBuilder {
 
   /** Copies a quad of encoded terms. When memory is full, this call writes a segment. */
   public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
-    courtesy.step();
     buffer.add(subject, predicate, object, graph, false);
     if (buffer.isFull(memoryBytes)) {
       spill();

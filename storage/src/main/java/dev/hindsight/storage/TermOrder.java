@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Courtesy;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
 import java.util.ArrayDeque;
@@ -28,7 +27,6 @@ final class TermOrder {
     Arrays.setAll(keys, id -> id);
     Slice first = new Slice();
     Slice term = new Slice();
-    Courtesy courtesy = new Courtesy();
     Deque<Group> groups = new ArrayDeque<>();
     if (terms.size() > 1) {
       groups.push(new Group(1, keys.length, 0));
@@ -50,7 +48,6 @@ final class TermOrder {
         depth = differs < 0 ? depth : group.depth + differs;
       }
       for (int i = group.from; i < group.to; i++) {
-        courtesy.step();
         int id = (int) keys[i] & ID_MASK;
         terms.read(id, term);
         keys[i] = key(term, depth) << ID_BITS | id;
