@@ -3,6 +3,9 @@ package dev.hindsight.learning;
 /**
  * Whether a learned plan's median latency is no worse than the baseline's: a sign test on pairs of
  * runs, which stops as soon as it is clear.
+ *
+ * <p>A pair that met a stalled replica is not timed, but compared by work. Such pairs may keep a
+ * plan in use, as they must on a saturated machine, but no plan changes on their word.
  */
 final class Duel {
   enum Verdict {
@@ -24,6 +27,8 @@ final class Duel {
   private final int leadAtTheEnd;
   private int pairs;
   private int lead;
+  private int timedPairs;
+  private int timedLead;
   private boolean endedEarly;
 
   private Duel(
@@ -62,31 +67,47 @@ final class Duel {
     endedEarly = pairs > 0;
   }
 
-  void add(long learnedNanos, long baselineNanos) {
-    pairs++;
-    lead += learnedNanos <= baselineNanos * tolerance ? 1 : -1;
+  void add(long learnedNanos, long baselineNanos, boolean timed) {
+    score(learnedNanos <= baselineNanos * tolerance ? 1 : -1, timed);
   }
 
   /** The baseline had done twice the work, had taken longer, and had still not finished. */
-  void addRout() {
-    pairs++;
-    lead += ROUT_POINTS;
+  void addRout(boolean timed) {
+    score(ROUT_POINTS, timed);
   }
 
-  int pairs() {
-    return pairs;
+  int timedPairs() {
+    return timedPairs;
   }
 
   Verdict verdict() {
-    if (lead >= leadToHold) {
+    return verdict(pairs, lead);
+  }
+
+  /** Whether at least half the pairs were timed, and give the same verdict by themselves. */
+  boolean isBorneOut() {
+    return 2 * timedPairs >= pairs && verdict(timedPairs, timedLead) == verdict();
+  }
+
+  private void score(int points, boolean timed) {
+    pairs++;
+    lead += points;
+    if (timed) {
+      timedPairs++;
+      timedLead += points;
+    }
+  }
+
+  private Verdict verdict(int counted, int points) {
+    if (points >= leadToHold) {
       return Verdict.HOLDS;
     }
-    if (lead <= -deficitToFail) {
+    if (points <= -deficitToFail) {
       return Verdict.FAILS;
     }
     if (pairs < maxPairs && !endedEarly) {
       return Verdict.UNDECIDED;
     }
-    return lead * maxPairs >= leadAtTheEnd * pairs ? Verdict.HOLDS : Verdict.FAILS;
+    return points * maxPairs >= leadAtTheEnd * counted ? Verdict.HOLDS : Verdict.FAILS;
   }
 }

@@ -46,6 +46,7 @@ final class Execution {
   private @Nullable Beliefs beliefs;
   private @Nullable Choices next;
   private double budget;
+  private boolean detoured;
   private PreparedPlan plan;
   private PlanSource source;
 
@@ -81,6 +82,7 @@ final class Execution {
     while (true) {
       RunStats run = attempt(sink);
       spent += run.work().micros();
+      detoured |= run.detoured();
       if (run.finished()) {
         finished(run, spent, System.nanoTime() - start);
         return run;
@@ -107,7 +109,7 @@ final class Execution {
           failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;
       recorder.whole(
           new Observation(
-              cell, selection, Fold.failure(cell, plan, query), query, 0, 0, null, gaveUp));
+              cell, selection, Fold.failure(cell, plan, query), query, 0, false, 0, null, gaveUp));
       // What the baseline can answer must not fail because another plan needs more memory.
       if (failure.code() != ErrorCode.MEMORY_LIMIT
           || plan.id().equals(selection.baseline().id())
@@ -151,12 +153,12 @@ final class Execution {
     if (plan == selection.plan()) {
       recorder.finished(cell, selection, query, run, nanos);
     } else {
-
       report(Fold.whole(Sample.Kind.OUTLIER, cell, plan, query, run, nanos), spent, plan.choices());
     }
   }
 
   private void report(Sample sample, double micros, @Nullable Choices rescue) {
-    recorder.whole(new Observation(cell, selection, sample, query, micros, 0, rescue, false));
+    recorder.whole(
+        new Observation(cell, selection, sample, query, micros, detoured, 0, rescue, false));
   }
 }

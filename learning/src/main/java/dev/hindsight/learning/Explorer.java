@@ -184,15 +184,16 @@ final class Explorer {
     List<Trial.Bout> bouts =
         Trial.Bout.all(cell, selection, challenger, cell.study.panel.shuffled());
     return laboratory
-        .run(
-            cell,
-            trial ->
-                new Result(
-                    contest, trial.duel(Duel.forEntry(), bouts).verdict() != Duel.Verdict.HOLDS))
+        .run(cell, trial -> trial.duel(Duel.forEntry(), bouts))
         .thenApply(
-            timed ->
-                new Laboratory.Outcome<>(
-                    timed.result(), tried.spentMicros() + timed.spentMicros()));
+            timed -> {
+              Duel duel = timed.result();
+              return new Laboratory.Outcome<>(
+                  duel == null || !duel.isBorneOut()
+                      ? null
+                      : new Result(contest, duel.verdict() != Duel.Verdict.HOLDS),
+                  tried.spentMicros() + timed.spentMicros());
+            });
   }
 
   /** Whether even a middling query needs so much less work that it will be quicker too. */

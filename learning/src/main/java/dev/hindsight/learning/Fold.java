@@ -18,6 +18,7 @@ final class Fold {
   private final long[] rowsOut;
   private Query query;
   private double queryMicros;
+  private boolean detoured;
   private long count;
   private long covered;
   private long stores;
@@ -62,6 +63,7 @@ final class Fold {
   void add(Query ran, RunStats run, long nanos) {
     query = ran;
     queryMicros = run.work().micros();
+    detoured = run.detoured();
     count++;
     covered += selection.forecast().covers(queryMicros) ? 1 : 0;
     stores |= run.stores();
@@ -89,7 +91,8 @@ final class Fold {
             new Moments(count, logLatency, logLatencySquares));
     List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
     Sample sample = sample(Sample.Kind.FOLDED, cell, plan, query, runs, steps);
-    return new Observation(cell, selection, sample, query, queryMicros, covered, null, false);
+    return new Observation(
+        cell, selection, sample, query, queryMicros, detoured, covered, null, false);
   }
 
   private static Sample sample(

@@ -33,6 +33,7 @@ final class Guard {
   private static final int URGENT_PER_TRIAL = 4;
   private static final long URGENT_NANOS = 8_000_000_000L;
   private static final int MAX_WAITING = 16_384;
+  private static final double CHEAP_TRIAL_MICROS = Trial.BUDGET_MICROS / 10;
 
   private final Peers peers;
   private final Function<String, @Nullable KnownShape> shapes;
@@ -213,7 +214,7 @@ final class Guard {
               tried.forEach(
                   (member, its) -> {
                     if (guarded(member.selected()) == its) {
-                      judge(member, its, outcome.result(), doubted);
+                      judge(member, its, outcome, doubted);
                     }
                   });
               advance();
@@ -255,16 +256,23 @@ final class Guard {
     return bouts;
   }
 
-  private void judge(Cell cell, PreparedPlan plan, @Nullable Duel duel, boolean decisive) {
-    if (duel == null || duel.verdict() == Duel.Verdict.UNDECIDED) {
-      cell.study.lease.postpone(System.nanoTime());
+  private void judge(
+      Cell cell, PreparedPlan plan, Laboratory.Outcome<Duel> outcome, boolean decisive) {
+    Duel duel = outcome.result();
+    if (duel == null || isInconclusive(cell, duel)) {
+      long now = System.nanoTime();
+      cell.study.lease.postpone(now);
+      if (outcome.spentMicros() < CHEAP_TRIAL_MICROS && !cell.study.lease.hasLapsed(now)) {
+        waiting.add(cell); // A rare shape's lease would lapse before its next query.
+      }
     } else if (duel.verdict() == Duel.Verdict.FAILS && !decisive) {
       doubts++;
       cell.study.lease.doubt(System.nanoTime());
       waiting.add(cell); // A rare shape must not wait for its next query.
     } else if (duel.verdict() == Duel.Verdict.FAILS) {
       revocations++;
-      String verdict = "was slower than the baseline in most of " + duel.pairs() + " paired trials";
+      String verdict =
+          "was slower than the baseline in most of " + duel.timedPairs() + " paired trials";
       cell.study.revoke(plan.choices());
       decide(decisions.next(cell.shape.id, cell.key, null, 0, "plan " + plan.id() + " " + verdict));
     } else {
@@ -277,6 +285,14 @@ final class Guard {
               : decisions.next(
                   cell.shape.id, cell.key, plan, selection.forecast().mean(), selection.reason()));
     }
+  }
+
+  /** A stall must not end a plan. One that is only in reserve may lose by work. */
+  private static boolean isInconclusive(Cell cell, Duel duel) {
+    return duel.verdict() == Duel.Verdict.UNDECIDED
+        || (duel.verdict() == Duel.Verdict.FAILS
+            && !duel.isBorneOut()
+            && cell.selected().isLearned());
   }
 
   /** The log hears of renewals too, so that one which has lost everything gets the plans back. */

@@ -77,7 +77,8 @@ final class Intake {
     study.queriesOfThisPlan += runs.count();
     study.lease.count(runs.logWork());
     cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
-    String plan = current ? selection.plan().id() : "";
+    boolean showsPlansWork = current && !seen.detoured();
+    String plan = showsPlansWork ? selection.plan().id() : "";
     if (cell.shape.isReplayable) {
       // A copy that keeps nothing of its request alive.
       Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
@@ -88,7 +89,7 @@ final class Intake {
       replanned++;
       study.suggestion = seen.rescue();
     }
-    if (current && !cell.isHeavyTwin() && selection.forecast().isOutlier(seen.micros())) {
+    if (showsPlansWork && !cell.isHeavyTwin() && selection.forecast().isOutlier(seen.micros())) {
       cell.markHeavy(seen.query());
     }
     double micros = Math.max(runs.work(), seen.micros());

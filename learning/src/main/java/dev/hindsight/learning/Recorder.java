@@ -31,7 +31,9 @@ final class Recorder {
       Sample.Kind kind = outlier ? Sample.Kind.OUTLIER : Sample.Kind.RARE;
       Sample sample = Fold.whole(kind, cell, selection.plan(), query, run, nanos);
       int covered = selection.forecast().covers(micros) ? 1 : 0;
-      whole(new Observation(cell, selection, sample, query, micros, covered, null, false));
+      whole(
+          new Observation(
+              cell, selection, sample, query, micros, run.detoured(), covered, null, false));
       return;
     }
     produced++;

@@ -57,20 +57,24 @@ final class Trial {
 
   /**
    * Runs the challenger until it has won or lost. Work does not depend on the moment, so the
-   * incumbent runs only where a user's query has not already shown what it needs.
+   * incumbent runs only where a user's query has not already shown what it needs. A run whose work
+   * a stall added to ends the contest with the pairs that it has.
    */
   Contest challenge(PreparedPlan challenger, Selection selection, List<Panel.Recent> panel) {
     PreparedPlan incumbent = selection.plan();
     Contest contest =
         new Contest(panel.stream().mapToDouble(Panel.Recent::micros).average().orElse(0));
     for (Panel.Recent recent : panel) {
-      double needed =
-          recent.plan().equals(incumbent.id())
-              ? recent.micros()
-              : run(incumbent, recent, Math.max(recent.micros(), selection.forecast().budget()))
-                  .micros();
+      double needed = recent.micros();
+      if (!recent.plan().equals(incumbent.id())) {
+        Run theirs = run(incumbent, recent, Math.max(needed, selection.forecast().budget()));
+        if (theirs.stats().detoured()) {
+          break;
+        }
+        needed = theirs.micros();
+      }
       Run run = run(challenger, recent, contest.cutOff(needed));
-      if (!run.stats().finished() && isSpent()) {
+      if (run.stats().detoured() || (!run.stats().finished() && isSpent())) {
         break; // It has not lost.
       }
       contest.add(
@@ -142,7 +146,7 @@ final class Trial {
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();
     samples.add(Fold.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
-    if (stats.finished()) {
+    if (stats.finished() && !stats.detoured()) {
       measured.add(new Panel.Recent(recent.query(), plan.id(), run.micros()));
     }
     return run;
@@ -166,18 +170,22 @@ final class Trial {
   }
 
   private static void score(Duel duel, Run ours, Run theirs) {
+    boolean timed = isTimed(ours, theirs);
     if (theirs.stats().finished()) {
-      duel.add(ours.stats().finished() ? time(ours, theirs) : Long.MAX_VALUE, time(theirs, ours));
+      duel.add(
+          ours.stats().finished() ? time(ours, theirs) : Long.MAX_VALUE, time(theirs, ours), timed);
     } else if (ours.stats().finished() && time(theirs, ours) >= time(ours, theirs)) {
-      duel.addRout();
+      duel.addRout(timed);
     }
   }
 
   /** If either run of a pair met a stalled replica, their work stands in for their latency. */
   private static long time(Run run, Run other) {
-    return run.stats().disturbed() || other.stats().disturbed()
-        ? Math.round(run.micros() * 1000)
-        : run.nanos();
+    return isTimed(run, other) ? run.nanos() : Math.round(run.micros() * 1000);
+  }
+
+  private static boolean isTimed(Run run, Run other) {
+    return !run.stats().disturbed() && !other.stats().disturbed();
   }
 
   private static double rout(double micros) {

@@ -14,8 +14,8 @@ class DuelTest {
     Duel entering = Duel.forEntry();
 
     for (int pair = 0; pair < 5; pair++) {
-      keeping.add(105, 100);
-      entering.add(105, 100);
+      keeping.add(105, 100, true);
+      entering.add(105, 100, true);
     }
 
     assertEquals(Duel.Verdict.HOLDS, keeping.verdict());
@@ -41,7 +41,7 @@ class DuelTest {
     Duel duel = Duel.forRevocation();
     duel.endEarly();
     assertEquals(Duel.Verdict.UNDECIDED, duel.verdict());
-    duel.add(2, 1);
+    duel.add(2, 1, true);
     duel.endEarly();
     assertEquals(Duel.Verdict.FAILS, duel.verdict());
   }
@@ -49,14 +49,14 @@ class DuelTest {
   @Test
   void oneRoutIsEnough() {
     Duel duel = Duel.forRenewal();
-    duel.addRout();
+    duel.addRout(true);
     assertEquals(Duel.Verdict.HOLDS, duel.verdict());
   }
 
   @Test
   void oneSlowRunRevokesNothing() {
     Duel duel = Duel.forRenewal();
-    duel.add(2_000_000_000L, 1_000_000);
+    duel.add(2_000_000_000L, 1_000_000, true);
     assertEquals(Duel.Verdict.UNDECIDED, duel.verdict());
   }
 
@@ -66,7 +66,7 @@ class DuelTest {
     for (int round = 0; round < 5000; round++) {
       Duel duel = kind.get();
       while (duel.verdict() == Duel.Verdict.UNDECIDED) {
-        duel.add((long) (1e6 * slowdown * Math.exp(0.4 * random.nextGaussian())), 1_000_000);
+        duel.add((long) (1e6 * slowdown * Math.exp(0.4 * random.nextGaussian())), 1_000_000, true);
       }
       count += duel.verdict() == verdict ? 1 : 0;
     }

@@ -33,8 +33,9 @@ final class MirrorJoin implements Operator {
   private final Operator apart;
   private final Leaves.Joint joint;
 
-  // Event loops race on these two, which at worst loses an observation.
+  // Event loops race on these, which at worst loses an observation.
   private volatile long restsUntilNanos = System.nanoTime();
+  private volatile long failedUntilNanos = restsUntilNanos;
   private volatile double repeatedMicros;
 
   MirrorJoin(RemoteOperator together, Leaves.Joint joint) {
@@ -60,14 +61,28 @@ final class MirrorJoin implements Operator {
       return wanted;
     } catch (Declined declined) {
       together.discard(run);
-      rest(declined.isLong ? COSTLY_REST_NANOS : FAILED_REST_NANOS);
+      if (declined.isLong) {
+        rest();
+      } else {
+        failedUntilNanos = System.nanoTime() + FAILED_REST_NANOS;
+        ((QueryRun) run).detoured();
+      }
       return apart.run(run, input, sink);
     }
   }
 
   /** A result that is to be kept must know what it read, which the second shard does not report. */
   private boolean isWorthIt(Run run) {
-    return ((QueryRun) run).footprint() == null && System.nanoTime() - restsUntilNanos >= 0;
+    QueryRun query = (QueryRun) run;
+    long now = System.nanoTime();
+    if (query.footprint() != null || now - restsUntilNanos < 0) {
+      return false;
+    }
+    if (now - failedUntilNanos < 0) {
+      query.detoured();
+      return false;
+    }
+    return true;
   }
 
   private long growth(Run run) {
@@ -80,11 +95,11 @@ final class MirrorJoin implements Operator {
     double mean = repeatedMicros + NEWEST_WEIGHT * (micros - repeatedMicros);
     repeatedMicros = mean > SAVED_MICROS ? 0 : mean;
     if (mean > SAVED_MICROS) {
-      rest(COSTLY_REST_NANOS);
+      rest();
     }
   }
 
-  private void rest(long nanos) {
-    restsUntilNanos = System.nanoTime() + nanos;
+  private void rest() {
+    restsUntilNanos = System.nanoTime() + COSTLY_REST_NANOS;
   }
 }

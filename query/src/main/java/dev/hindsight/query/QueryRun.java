@@ -30,6 +30,9 @@ final class QueryRun extends Run implements AutoCloseable {
   /** More would wait at a replica for so long that it seemed dead. */
   private static final int MOST_ASKED_AHEAD = 1024;
 
+  /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
+  private static final double DETOUR_ALLOWANCE = 2;
+
   record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
 
   private static final class GaveUp extends RuntimeException {
@@ -50,6 +53,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
+  private boolean detoured;
   private long stores;
   private long resultRows;
   private long requests;
@@ -206,9 +210,15 @@ final class QueryRun extends Run implements AutoCloseable {
     disturbed = true;
   }
 
+  void detoured() {
+    disturbed = true;
+    detoured = true;
+  }
+
   void checkLimits() {
     query.deadline().check();
-    if (limitMicros < Double.POSITIVE_INFINITY && work().micros() > limitMicros) {
+    if (limitMicros < Double.POSITIVE_INFINITY
+        && work().micros() > limitMicros * (detoured ? DETOUR_ALLOWANCE : 1)) {
       limitMicros = budget.overrun.applyAsDouble(stats(false));
       if (limitMicros <= work().micros()) {
         if (sink.reset()) {
@@ -231,7 +241,8 @@ final class QueryRun extends Run implements AutoCloseable {
         stores,
         resultRows,
         finished,
-        disturbed);
+        disturbed,
+        detoured);
   }
 
   @Override

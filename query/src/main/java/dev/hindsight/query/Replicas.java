@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +206,13 @@ final class Replicas {
         }
       }
       return best;
+    }
+
+    /** Whether this is a mirror, and a copy at home is silent but has not long been slow. */
+    boolean standsIn(int copy, long now) {
+      return copy >= home
+          && IntStream.range(0, home)
+              .anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > SILENT_NANOS);
     }
 
     /** A copy turns slow at four times the fastest's time, and well again at twice. */

@@ -11,6 +11,7 @@ import dev.hindsight.query.plan.Work;
  * @param finished false if the run blew its budget. The sink has then been reset, and the counts
  *     are lower bounds.
  * @param disturbed whether a replica stalled or failed, so that its latency says little
+ * @param detoured whether that added to its work too, as when a copy had to start afresh
  */
 public record RunStats(
     long[] rowsIn,
@@ -19,4 +20,5 @@ public record RunStats(
     long stores,
     long resultRows,
     boolean finished,
-    boolean disturbed) {}
+    boolean disturbed,
+    boolean detoured) {}

@@ -73,6 +73,7 @@ final class ShardCall {
   private int restarts;
   private boolean gettingReady;
   private boolean finished;
+  private boolean stalled;
 
   /** Whether the first reply, which shows how congested the shard is, is still to come. */
   private boolean timing;
@@ -258,6 +259,10 @@ final class ShardCall {
       finish();
       return page;
     }
+    if (stalled) {
+      // Pages are cut by time too, and another copy repeats what the last one did.
+      run.detoured();
+    }
     tried = 1L << chosen;
     passes = 1;
     if (delivered == null) {
@@ -295,6 +300,7 @@ final class ShardCall {
   }
 
   private void disturbed() {
+    stalled = true;
     run.disturbed();
     if (isJoint) {
       throw new MirrorJoin.Declined(false);
@@ -335,6 +341,9 @@ final class ShardCall {
   private boolean askAnother(long now) {
     int best = copies.best(tried, now);
     if (best >= 0) {
+      if (copies.standsIn(best, now)) {
+        run.disturbed();
+      }
       tried |= 1L << best;
       send(best, true, request, now);
     }
