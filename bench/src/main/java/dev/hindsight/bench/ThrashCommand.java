@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
     name = "thrash",
     mixinStandardHelpOptions = true,
     description =
-        "Pause, then slow, the processes of a mirrored store in the local cluster that --status lists. Takes 125 s after learning.")
+        "Pause, then slow, the processes of a mirrored store in the local cluster that --status lists. Takes 230 s after learning.")
 final class ThrashCommand extends ScenarioCommand {
   @Option(
       names = "--mirror",

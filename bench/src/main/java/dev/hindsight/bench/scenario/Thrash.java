@@ -19,13 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Every replica of a mirrored store pauses for 2 s, once and then every 10 s. Later the store turns
- * ten times slower for good. Plans should ignore the pauses and answer the slowness once.
+ * After a calm stretch for comparison, every replica of a mirrored store pauses for 2 s, once and
+ * then every 10 s. Later the store turns ten times slower for good. Plans should ignore the pauses
+ * and answer the slowness once.
  */
 public final class Thrash {
   private static final List<Integer> PAUSES = List.of(10, 30, 40, 50);
@@ -62,7 +63,9 @@ public final class Thrash {
   }
 
   public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
+    targets.keep(driver.run(load.lasting(0, END - 2 * PAUSES.getFirst()), progress));
     List<Counters> counters = new ArrayList<>(List.of(Counters.read(driver)));
+    long[] clock = new long[END + 1];
     Map<String, List<ProcessHandle>> watched = new LinkedHashMap<>();
     watched.put(store, paused());
     watched.put(mirror, driver.processes().holding(mirror));
@@ -74,6 +77,7 @@ public final class Thrash {
           driver.run(
               load.lasting(0, END).grouped(groups()),
               (second, tallies) -> {
+                clock[second] = System.currentTimeMillis();
                 if (PAUSES.contains(second)) {
                   pauser.pause();
                 } else if (PAUSES.contains(second - PAUSE_SECONDS)) {
@@ -96,36 +100,40 @@ public final class Thrash {
     chart.panel("Cores used by each store's processes", cores);
     PAUSES.forEach(start -> chart.period(start, start + PAUSE_SECONDS, "pause"));
     chart.period(SLOW_FROM, END, "ten times slower");
-    judgePlans(counters, targets);
+    attribution(clock).judge(PlanChange.read(driver), targets);
+    judgeCounters(counters, targets);
     judgePauses(targets.keep(report), targets);
     judgeSlowness(report, targets);
     return new Result(report, chart);
   }
 
-  /**
-   * Learning goes on, so some plans win trials at any time. The pauses must not add to those, and
-   * must cost no plan its lease.
-   */
-  private static void judgePlans(List<Counters> bySecond, Targets targets) {
-    int calmEnd = PAUSES.getFirst();
+  /** The clock has the time at which each second ended. */
+  private Attribution attribution(long[] clock) {
+    long first = clock[PAUSES.getFirst()];
+    return new Attribution(
+        new Attribution.Period(first - (clock[END] - first), first),
+        new Attribution.Period(first, clock[END]),
+        PAUSES.stream()
+            .map(it -> new Attribution.Period(clock[it], clock[it + PAUSE_SECONDS]))
+            .toList(),
+        Set.of(store, mirror));
+  }
 
+  private static void judgeCounters(List<Counters> bySecond, Targets targets) {
+    int calmEnd = PAUSES.getFirst();
     Counters rest = bySecond.getLast().since(bySecond.get(calmEnd));
-    double lost = rest.of("leases_revoked") + rest.of("leases_lapsed");
-    targets.judge(lost == 0, "%.0f plans lost their lease from the first pause on".formatted(lost));
-    judgeNoRise(
-        bySecond, "plans_adopted", second -> second >= calmEnd, "from the first pause on", targets);
-    // A run is planned again at once or not at all, so the time between pauses shows the usual rate
-    // too.
-    judgeNoRise(
-        bySecond, "queries_replanned", Thrash::isTroubled, "of pauses and slowness", targets);
-    // A rise that outlasts the pauses would lift that rate, and shows only against the first
+    double lapsed = rest.of("leases_lapsed");
+    targets.judge(lapsed == 0, "%.0f leases lapsed from the first pause on".formatted(lapsed));
+    targets.note(
+        "the gateways counted %.0f adoptions and %.0f revocations from the first pause on"
+            .formatted(rest.of("plans_adopted"), rest.of("leases_revoked")));
+    judgeReplansInTrouble(bySecond, targets);
+    // A rise that outlasts the pauses would lift the calm rate, and shows only against the first
     // seconds.
     double before = bySecond.get(calmEnd).since(bySecond.getFirst()).of("queries_replanned");
     double after = rest.of("queries_replanned");
-    double share = (double) (END - calmEnd) / END;
-    double expected = (before + after) * share;
     targets.judge(
-        after <= expected + 2 * Math.sqrt(expected * (1 - share)),
+        !Rise.isShown(after, before, (double) (END - calmEnd) / END),
         "queries replanned: %.0f in the %d s before the first pause, %.0f in the %d s from it on"
             .formatted(before, calmEnd, after, END - calmEnd));
   }
@@ -136,34 +144,27 @@ public final class Thrash {
             .anyMatch(start -> second >= start && second < start + PAUSE_SECONDS + NORMAL_SECONDS);
   }
 
-  private static void judgeNoRise(
-      List<Counters> bySecond,
-      String counter,
-      IntPredicate isSuspect,
-      String when,
-      Targets targets) {
+  /** A run is planned again at once or not at all, so the time between pauses counts as calm. */
+  private static void judgeReplansInTrouble(List<Counters> bySecond, Targets targets) {
     Map<Boolean, DoubleSummaryStatistics> counts =
         IntStream.range(0, bySecond.size() - 1)
             .boxed()
             .collect(
                 Collectors.partitioningBy(
-                    isSuspect::test,
+                    Thrash::isTroubled,
                     Collectors.summarizingDouble(
                         second ->
-                            bySecond.get(second + 1).since(bySecond.get(second)).of(counter))));
+                            bySecond
+                                .get(second + 1)
+                                .since(bySecond.get(second))
+                                .of("queries_replanned"))));
     DoubleSummaryStatistics calm = requireNonNull(counts.get(false));
     DoubleSummaryStatistics suspect = requireNonNull(counts.get(true));
     double usual = calm.getAverage() * (double) suspect.getCount();
     targets.judge(
         suspect.getSum() <= usual + 2 * Math.sqrt(usual + 1),
-        "%s: %.0f in %d calm seconds, %.0f in the %d s %s"
-            .formatted(
-                counter.replace('_', ' '),
-                calm.getSum(),
-                calm.getCount(),
-                suspect.getSum(),
-                suspect.getCount(),
-                when));
+        "queries replanned: %.0f in %d calm seconds, %.0f in the %d s of pauses and slowness"
+            .formatted(calm.getSum(), calm.getCount(), suspect.getSum(), suspect.getCount()));
   }
 
   private static void judgePauses(Report report, Targets targets) {
