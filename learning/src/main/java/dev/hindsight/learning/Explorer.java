@@ -226,6 +226,11 @@ final class Explorer {
     if (contest.isWon() && !result.slow()) {
       String bound = String.format(Locale.ROOT, " (95%% bound %.2g)", contest.upperBound());
       guard.adopt(cell, challenger, contest.meanMicros(), "needed " + evidence + bound);
+      if (!cell.selected().plan().id().equals(challenger.id())) {
+        // Decisions no longer reach a cell whose shape was evicted. It would win again for ever.
+        missed(cell, micros, false);
+        return;
+      }
       cell.study.gain = gain(cell, tried, contest.ratio());
       double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));

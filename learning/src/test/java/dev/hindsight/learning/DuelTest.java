@@ -1,6 +1,7 @@
 package dev.hindsight.learning;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
@@ -44,6 +45,20 @@ class DuelTest {
     duel.add(2, 1, true);
     duel.endEarly();
     assertEquals(Duel.Verdict.FAILS, duel.verdict());
+  }
+
+  @Test
+  void aVerdictThatStalledPairsTippedIsNotBorneOut() {
+    Duel tipped = Duel.forRevocation();
+    Duel clear = Duel.forRevocation();
+    for (int pair = 0; pair < 60; pair++) {
+      tipped.add(pair % 2 == 0 && pair >= 4 ? 1 : 2, 1, pair >= 4);
+      clear.add(pair % 2 == 0 && pair >= 8 ? 1 : 2, 1, pair >= 4);
+    }
+
+    assertEquals(Duel.Verdict.FAILS, tipped.verdict());
+    assertFalse(tipped.isBorneOut());
+    assertTrue(clear.isBorneOut());
   }
 
   @Test

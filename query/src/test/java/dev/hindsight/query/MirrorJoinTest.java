@@ -4,12 +4,17 @@ import static dev.hindsight.query.KeptPlan.iri;
 import static dev.hindsight.query.KeptPlan.quad;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.Work;
+import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +86,61 @@ class MirrorJoinTest {
     stores.pause("s0-b");
 
     assertTrue(plan.check(genesOf("d4"), GENES).disturbed());
+  }
+
+  @Test
+  void runsSayThatAFailedMirrorAddedToTheirWork() {
+    stores.mirror(1, 0);
+    stores.holdBackMirrors();
+
+    assertTrue(plan.check(genesOf("d4"), GENES).detoured());
+    assertTrue(plan.check(genesOf("d4"), GENES).detoured());
+  }
+
+  @Test
+  void workThatAFailedMirrorAddedBlowsNoBudget() {
+    Query query = stores.query(Queries.parse(genesOf("d4"), null));
+    QueryRun.Budget budget = new QueryRun.Budget(1.5 * Work.REQUEST_MICROS, _ -> fail("overrun"));
+    Federation federation =
+        new Federation(
+            stores,
+            Endpoints.NONE,
+            QueryEngine.Limits.DEFAULT,
+            new Replicas(stores),
+            new KeyFilters(stores),
+            new AtomicLong(),
+            Path.of(""));
+    try (QueryRun run = new QueryRun(federation, query, 2, budget, ResultSink.DISCARD, false)) {
+      run.requested();
+      run.detoured();
+      run.requested();
+      run.checkLimits();
+
+      run.requested();
+      run.requested();
+      assertThrows(AssertionError.class, run::checkLimits);
+    }
+  }
+
+  @Test
+  void aMirrorThatStandsInForAPausedStoreChangesNoWorkAndSaysSo(@TempDir Path folder) {
+    try (TestFederation two = new TestFederation(folder, 1, 1)) {
+      two.insert(0, List.of(quad(0, "d", "binds", "t")));
+      two.mirror(0, 1);
+      KeptPlan kept = new KeptPlan(two, new QueryEngine(two, Endpoints.NONE));
+      String text = "PREFIX : <urn:x:> SELECT ?t { :d :binds ?t }";
+      List<List<Term>> rows = List.of(List.of(iri("t")));
+      RunStats calm = kept.check(text, rows);
+      two.pause("s0-a");
+      two.pause("s0-b");
+
+      // The first waits for its hedges. The second goes straight to the mirror.
+      for (int turn = 0; turn < 2; turn++) {
+        RunStats paused = kept.check(text, rows);
+        assertEquals(calm.work(), paused.work());
+        assertTrue(paused.disturbed());
+      }
+    }
   }
 
   @Test

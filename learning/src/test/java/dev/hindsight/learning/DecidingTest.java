@@ -1,0 +1,253 @@
+package dev.hindsight.learning;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What may change a plan, and what may not. The test is the learning thread. One plan starts from
+ * the query's constant in store 0, and the other scans store 1. Store 2 is empty.
+ */
+@Timeout(60)
+class DecidingTest {
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Map<String, KnownShape> shapes = new HashMap<>();
+  private TestFederation stores;
+  private QueryEngine engine;
+  private Laboratory laboratory;
+  private Selector selector;
+  private Guard guard;
+  private Explorer explorer;
+  private Intake intake;
+  private Query query;
+  private Cell cell;
+  private PreparedPlan cheap;
+  private PreparedPlan dear;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    stores = new TestFederation(folder, 1, 1, 1);
+    stores.insert(
+        0, IntStream.range(0, 20).mapToObj(it -> quad(0, "g" + it, "has", "m" + it)).toList());
+    stores.insert(
+        1, IntStream.range(0, 20_000).mapToObj(it -> quad(1, "m" + it, "a", "x" + it)).toList());
+    engine = new QueryEngine(stores, Endpoints.NONE);
+    Decisions decisions = new Decisions();
+    LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
+    selector = new Selector(decisions, log::fanOuts, Runnable::run);
+    laboratory =
+        new Laboratory(
+            engine,
+            stores.loops(),
+            () -> CompletableFuture.completedFuture(stores.catalog()),
+            tasks::add,
+            log);
+    guard =
+        new Guard(new Peers(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
+    explorer = new Explorer(laboratory, selector, guard);
+    intake = new Intake(log, decisions, explorer, guard);
+  }
+
+  @AfterEach
+  void stop() {
+    stores.close();
+  }
+
+  @Test
+  void aDuelThatMetAPauseDoesNotEvenDoubtThePlan() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
+
+    duel();
+
+    assertEquals(0, count("leases_doubted"));
+    assertEquals(0, count("leases_renewed"));
+    assertSame(dear, cell.selected().plan());
+  }
+
+  @Test
+  void aPlanThatIsOnlyInReserveMayLoseByWork() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(cheap).reserving(dear), 100);
+
+    duel();
+
+    assertEquals(1, count("leases_doubted"));
+  }
+
+  @Test
+  void aDuelThatMetAPauseStillRenewsAPlanThatDoesLessWork() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(dear).running(cheap, Forecast.guess(200), ""), 200);
+
+    duel();
+
+    assertEquals(1, count("leases_renewed"));
+  }
+
+  @Test
+  void aDuelThatFailedIsRepeatedWithoutWaitingForAQuery() throws InterruptedException {
+    prepare();
+    select(baseline(dear).running(cheap, Forecast.guess(200), ""), 200);
+    List<String> nodes = List.of("s0-a", "s0-b");
+    nodes.forEach(stores::kill);
+    duel();
+    assertEquals(0, count("leases_renewed"));
+
+    nodes.forEach(stores::revive);
+
+    while (count("leases_renewed") == 0) {
+      Thread.sleep(10);
+      guard.advance();
+      finishTrials();
+    }
+  }
+
+  @Test
+  void aWinnerThatMustBeTimedWaitsForThePauseToEnd() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(dear), 10_000);
+    cell.study.revoked = true;
+
+    search();
+
+    assertTrue(laboratory.runs() > 0);
+    assertEquals(0, count("plans_adopted"));
+    assertFalse(cell.study.verdicts.containsKey(cheap.choices().id()));
+  }
+
+  @Test
+  void aClearWinnerIsAdoptedInAPauseSinceWorkAloneDecides() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(dear), 10_000);
+
+    search();
+
+    assertEquals(cheap.id(), cell.selected().plan().id());
+  }
+
+  @Test
+  void aShapeThatWasEvictedDoesNotWinTheSameTrialForEver() throws InterruptedException {
+    prepare();
+    select(baseline(dear), 10_000);
+    shapes.clear();
+
+    search();
+
+    assertEquals(1, count("plans_adopted"));
+  }
+
+  @Test
+  void workThatAMirrorWastedIsNotHeldAgainstThePlanInUse() {
+    stores.mirror(1, 0);
+    stores.holdBackMirrors();
+    prepare();
+    Selection selection = baseline(cheap);
+    cell.selection.set(selection);
+    Recorder recorder = new Recorder();
+    Execution execution = new Execution(engine, selector, recorder, cell, selection, query);
+    Fiber.start(stores.loops().next(), () -> execution.run(ResultSink.DISCARD)).join();
+    intake.take(recorder.takeWhole(), System.nanoTime());
+    Trial trial =
+        new Trial(
+            engine, cell, stores.catalog(), Trial.BUDGET_MICROS, Deadline.afterMillis(60_000));
+    List<Panel.Recent> panel = cell.study.panel.shuffled();
+
+    Contest contest =
+        Fiber.start(stores.loops().next(), () -> trial.challenge(dear, selection, panel)).join();
+
+    assertEquals(1, panel.size());
+    assertEquals(0, contest.pairs());
+    assertTrue(trial.measured().isEmpty());
+  }
+
+  private void pauseAMirroredStore() {
+    stores.mirror(0, 2);
+    stores.pause("s0-a");
+    stores.pause("s0-b");
+    prepare();
+  }
+
+  private void prepare() {
+    query =
+        stores.query(Queries.parse("PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }", null));
+    KnownShape shape = new KnownShape(query.shape());
+    shapes.put(shape.id, shape);
+    cell = shape.cellOf(query);
+    cheap = cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG));
+    dear = cell.prepare(cell.choose(stores.catalog(), (_, fanOut) -> fanOut > 1000 ? 1e-6 : 1e6));
+  }
+
+  private Selection baseline(PreparedPlan plan) {
+    return Selection.ofBaseline(stores.catalog(), plan, "", 0);
+  }
+
+  /** As if a panel's worth of queries had run on it, each with this much work. */
+  private void select(Selection selection, double micros) {
+    cell.selection.set(selection);
+    for (; cell.study.queries < Panel.SIZE; cell.study.queries++) {
+      cell.study.panel.offer(new Panel.Recent(query, selection.plan().id(), micros), 1, 1, 0);
+    }
+  }
+
+  private void duel() throws InterruptedException {
+    guard.onTraffic(cell, System.nanoTime());
+    guard.advance();
+    finishTrials();
+  }
+
+  private void search() throws InterruptedException {
+    cell.study.suggestion = cheap.choices();
+    explorer.onTraffic(cell, 1);
+    explorer.advance();
+    finishTrials();
+  }
+
+  private void finishTrials() throws InterruptedException {
+    while (cell.study.onTrial && count("plans_adopted") < 10) {
+      tasks.take().run();
+    }
+  }
+
+  private long count(String name) {
+    Map<String, Number> metrics = new HashMap<>();
+    guard.addMetrics(metrics);
+    return metrics.get("hindsight_" + name + "_total").longValue();
+  }
+
+  private static Quad quad(int store, String subject, String predicate, String object) {
+    return new Quad(
+        Term.iri("urn:x:" + subject),
+        Term.iri("urn:x:" + predicate),
+        Term.iri("urn:x:" + object),
+        Term.iri("urn:store:s" + store));
+  }
+}
