@@ -32,13 +32,13 @@ record Attribution(Period control, Period troubled, List<Period> pauses, Set<Str
         .filter(it -> suspects.contains(it) || (it.isRevocation() && troubled.holds(it)))
         .forEach(it -> targets.note(describe(it)));
 
-    long revoked = count(suspects, PlanChange::isRevocation);
+    int revoked = count(suspects, PlanChange::isRevocation);
     targets.judge(
         revoked == 0,
         "%d plans of shapes that read either store were revoked in a pause or 3 s after"
             .formatted(revoked));
 
-    long before = count(exposed, this::isJustBeforePause);
+    int before = count(exposed, this::isJustBeforePause);
     targets.judge(
         !Rise.isShown(suspects.size(), before, 0.5),
         "those shapes changed plan %d times in those seconds, and %d times in as many just before"
@@ -49,10 +49,10 @@ record Attribution(Period control, Period troubled, List<Period> pauses, Set<Str
         "plans revoked", changes.stream().filter(PlanChange::isRevocation).toList(), targets);
 
     // Changes grow rarer as learning goes on, which could hide a rise. Their share does not.
-    long calm = count(changes, control::holds);
-    long later = count(changes, troubled::holds);
-    long exposedCalm = count(exposed, control::holds);
-    long exposedLater = count(exposed, troubled::holds);
+    int calm = count(changes, control::holds);
+    int later = count(changes, troubled::holds);
+    int exposedCalm = count(exposed, control::holds);
+    int exposedLater = count(exposed, troubled::holds);
     targets.judge(
         !Rise.isShownInShare(exposedLater, later, exposedCalm, calm),
         "shapes that read either store had %d of the %d calm changes, and %d of the %d later ones"
@@ -60,8 +60,8 @@ record Attribution(Period control, Period troubled, List<Period> pauses, Set<Str
   }
 
   private void judgeAgainstControl(String what, List<PlanChange> changes, Targets targets) {
-    long calm = count(changes, control::holds);
-    long later = count(changes, troubled::holds);
+    int calm = count(changes, control::holds);
+    int later = count(changes, troubled::holds);
     targets.judge(
         !Rise.isShown(later, calm, 0.5),
         "%s: %d in the calm stretch, %d in as long from the first pause on"
@@ -94,7 +94,7 @@ record Attribution(Period control, Period troubled, List<Period> pauses, Set<Str
                 new Period(it.from - (it.to - it.from) - AFTERMATH_MILLIS, it.from).holds(change));
   }
 
-  private static long count(List<PlanChange> changes, Predicate<PlanChange> test) {
-    return changes.stream().filter(test).count();
+  private static int count(List<PlanChange> changes, Predicate<PlanChange> test) {
+    return (int) changes.stream().filter(test).count();
   }
 }

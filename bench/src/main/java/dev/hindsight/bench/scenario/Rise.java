@@ -11,11 +11,11 @@ final class Rise {
   }
 
   /** Whether {@code suspect} is a larger share of its total than {@code calm} is of its own. */
-  static boolean isShownInShare(long suspect, long suspectTotal, long calm, long calmTotal) {
-    double total = (double) Math.max(1, suspectTotal + calmTotal);
-    double share = (double) (suspect + calm) / total;
-    double expected = (double) suspectTotal * share;
-    return (double) suspect
-        > expected + 2 * Math.sqrt(expected * (1 - share) * (double) calmTotal / total);
+  static boolean isShownInShare(
+      double suspect, double suspectTotal, double calm, double calmTotal) {
+    double total = Math.max(1, suspectTotal + calmTotal);
+    double share = (suspect + calm) / total;
+    double expected = suspectTotal * share;
+    return suspect > expected + 2 * Math.sqrt(expected * (1 - share) * calmTotal / total);
   }
 }

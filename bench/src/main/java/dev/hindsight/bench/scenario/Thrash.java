@@ -63,6 +63,7 @@ public final class Thrash {
   }
 
   public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
+    Counters atFirst = Counters.read(driver);
     targets.keep(driver.run(load.lasting(0, END - 2 * PAUSES.getFirst()), progress));
     List<Counters> counters = new ArrayList<>(List.of(Counters.read(driver)));
     long[] clock = new long[END + 1];
@@ -101,7 +102,7 @@ public final class Thrash {
     PAUSES.forEach(start -> chart.period(start, start + PAUSE_SECONDS, "pause"));
     chart.period(SLOW_FROM, END, "ten times slower");
     attribution(clock).judge(PlanChange.read(driver), targets);
-    judgeCounters(counters, targets);
+    judgeCounters(atFirst, counters, targets);
     judgePauses(targets.keep(report), targets);
     judgeSlowness(report, targets);
     return new Result(report, chart);
@@ -119,14 +120,17 @@ public final class Thrash {
         Set.of(store, mirror));
   }
 
-  private static void judgeCounters(List<Counters> bySecond, Targets targets) {
+  private static void judgeCounters(Counters atFirst, List<Counters> bySecond, Targets targets) {
     int calmEnd = PAUSES.getFirst();
     Counters rest = bySecond.getLast().since(bySecond.get(calmEnd));
     double lapsed = rest.of("leases_lapsed");
     targets.judge(lapsed == 0, "%.0f leases lapsed from the first pause on".formatted(lapsed));
-    targets.note(
-        "the gateways counted %.0f adoptions and %.0f revocations from the first pause on"
-            .formatted(rest.of("plans_adopted"), rest.of("leases_revoked")));
+    // These also show a plan that is adopted again and again, which is on record as one change.
+    Counters control = bySecond.get(calmEnd).since(atFirst);
+    targets.judge(
+        !Rise.isShown(rest.of("plans_adopted"), control.of("plans_adopted"), 0.5),
+        "the gateways counted %.0f adoptions in the calm stretch, and %.0f from the first pause on"
+            .formatted(control.of("plans_adopted"), rest.of("plans_adopted")));
     judgeReplansInTrouble(bySecond, targets);
     // A rise that outlasts the pauses would lift the calm rate, and shows only against the first
     // seconds.
