@@ -94,6 +94,19 @@ class DecidingTest {
   }
 
   @Test
+  void aBadPlanWhoseDuelsAllMeetAPauseStillLosesItsLease() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
+    cell.study.lease.renew(System.nanoTime() - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
+    duel();
+
+    guard.onTraffic(cell, System.nanoTime() + Lease.GRACE_NANOS);
+
+    assertEquals(1, count("leases_lapsed"));
+    assertSame(cheap, cell.selected().plan());
+  }
+
+  @Test
   void aPlanThatIsOnlyInReserveMayLoseByWork() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(cheap).reserving(dear), 100);
