@@ -1,7 +1,7 @@
 # A leader that is too slow, and one that is dropped too soon
 
 Raft asks one thing of a leader: that its heartbeats arrive. That went wrong both ways. "Before" is 74ff5b2.
-All runs shared a busy machine, and each was made once.
+All runs shared a busy machine, and every figure is from one run.
 
 ## A frozen disk kept the post
 
@@ -31,6 +31,8 @@ Three members under `LedgerLoad`, at 1,500 commits a second for 45 s, on ext4 im
 
 We had feared that handing over would cause election storms on slow disks. **The old code had them already:** a leader stepped down when its followers' syncs
 took 650 ms. A follower that says it is at work on a request now counts as having replied.
+
+In the last two rows the three members together used 0.05 and 0.08 cores more than before, with the first compiler tier only.
 
 Whole clusters under `hindsight faults`, with a temporary change that aimed each fault at the leader. The longest gap between writes:
 
@@ -64,17 +66,19 @@ A third came from reading Ratis: a candidate answers a rival only once its own r
 
 Five members and some busy loops on one core, 750 commits and 3,000 snapshots a second, first compiler tier only, and four pauses of 8 s:
 
-| Busy loops | Before: new terms, 5 s locks, failed writes, slowest write | After (4961b92) |
+| Busy loops | Before: new terms, failed writes, slowest write | After |
 |---|---|---|
-| 4 | 4, 0, 0, 2.0 s | not run |
-| 10 | 5, 0, 0, 3.0 s | not run |
-| 16 | 8, 2, 2,158, 6.0 s | 4, 0, 0, 4.0 s |
-| 24 | 8, 2, 3,334, 6.0 s | 5, 0, 0, 5.7 s |
+| 4 | 4, 0, 2.0 s; and 4, 0, 2.7 s | 4, 0, 2.5 s |
+| 10 | 5, 0, 3.0 s; and 7, 336, 6.1 s | 5, 0, 4.8 s; and 4, 0, 3.5 s |
+| 16 | 8, 2,158, 6.0 s | 4, 0, 4.0 s; and 4, 0, 5.3 s |
+| 24 | 8, 3,334, 6.0 s | 5, 0, 5.7 s |
 
-After the change each pause gave one leader; the fifth term was a split vote. Members this starved still miss the 2 s. That the 240 machines met the same two causes is an inference from the symptoms.
+The machine's other load varied; in the first two rows the last run of each side ran at the same time. "After" is 5fea3f5, but 4961b92 for the 4.0 and 5.7 s.
+A fifth term is now a split vote, not a second leader. Members this starved still miss the 2 s. That the 240 machines met the same two causes is an inference from the symptoms.
 
 ## Left as it is
 
-- A leader's first start is still cold. Rehearsing it at each member's start was not tried.
+- A leader's first start is still cold: with ten busy loops it took 0.6 to 0.9 s, and a second one under 0.1 s. Rehearsing it was not tried.
+- After a split vote, a candidate still waits out its round for a paused voter.
 - An election must fit the voters' syncs into 0.65 s. If the leader dies while all disks are slower than that, we expect none to succeed until they recover.
 - A gateway that resumes a long answer from another copy changes a mapped scratch file. A frozen disk at that moment could hold up its whole process.
