@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * one. A request that merely waited for another node narrows nothing.
  */
 final class Width {
-  static final int LEAST = 8;
+  static final int LEAST = 4;
 
   /** A timer that is later than this shows that the loop is behind. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
