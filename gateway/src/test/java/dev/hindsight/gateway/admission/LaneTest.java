@@ -325,7 +325,11 @@ class LaneTest implements Lane.Clock {
     run();
 
     assertTrue(held[0] < 80, held[0] + " at once");
-    assertTrue(latencies("a", 7, 8).getCount() > 0.95 * 1200);
+    long finished =
+        served.stream()
+            .filter(each -> (each.arrivalNanos() + each.latencyNanos()) / SECOND == 7)
+            .count();
+    assertTrue(finished > 0.99 * 1200, finished + " finished");
   }
 
   @Test
