@@ -141,7 +141,7 @@ and by then none could be refused. Narrowing was switched off for exactly this t
 
 The two aims conflict only if running a request and accepting it are one decision. They are now two:
 
-- **How many run.** A lane starts at 8. Each request that ends adds one, or takes one away if it was slow while the loop's timer was late.
+- **How many run.** A lane starts at 8 (now 4). Each request that ends adds one, or takes one away if it was slow while the loop's timer was late.
   Latency alone would not do, because a far store or a `SERVICE` would close the lane.
 - **Who is kept.** A waiter is never refused if the work ahead of it fits in an eighth of its timeout. So 96 clients with the usual five
   minutes are all served, in order, and of clients with ten seconds only a few.
@@ -153,16 +153,45 @@ Conditional updates had a collapse of their own, which outlasted the cold start 
 went to an update that was about to expire. That lane now refuses by its waiting time. An update too old to be refused keeps its place in the
 lane before, so that a new one is refused for it. At first it kept any place, and a review found that heavy and contended updates could then deadlock.
 
-Seed 4012 then had one refusal of 3,577 take 3.06 s, against the checker's 3 s, and eight other runs had their slowest at 1.8 to 2.5 s. The record
-showed a new loop that read requests up to 2 s late, and only then began their second of waiting. A new loop that has been half a second behind now keeps
-only the requests that it has promised. Doing so on every new loop would refuse a burst of twenty on a healthy gateway.
-
-In seed 4022 one conditional update of 14,669 ran into its deadline. The cold gateway took 2 to 4 s over any request, and this one
-conflicted and ran again. An update that holds its rivals' turn now wakes ahead of the ready fibers. At most sixteen do.
-
-Not mended: in seed 4013 a scan of 4 MB, the very first request to nine new processes on four cores, ran into its 10 s. There was no sign yet on which to refuse it.
+Three more seeds then failed by one request each: a refusal of 3.06 s, and an update and a scan that ran into their deadlines. The first two
+were patched with special cases, which [the next section](#where-a-cold-clusters-seconds-go) replaced.
 
 The sixth seed's scans are in [time-slicing](time-slicing.md#scans-in-a-flood).
+
+## Where a cold cluster's seconds go
+
+With nine nodes on four cores, a gateway's loop was always runnable in the first five seconds, and got a ninth of a core. Compilers took 35% of
+the machine. Loading classes and linking lambdas was about an eighth of the loops' samples, so an AOT cache, which holds no compiled code in JDK 25,
+was not built. Traces of the slowest requests showed five causes:
+
+| Cause | Change | Removed |
+|---|---|---|
+| Places were promised on the best rate of the last 200 ms. When that fell, waiters that could not be refused stood for 5 s. | A measured rate is trusted for 150 ms. Beyond that a loop promises only four a second. Other waits end after 0.7 s, less the loop's lateness. | The rules for a loop's first 100 requests |
+| A request waited out the whole ready queue at each of its steps. | The eldest fiber goes first. | Hurrying an update that holds a turn |
+| A scan counted as long after 500 ms on the clock, most of it spent without a core. | Fibers are charged processor time, once past 5 ms. | A cold loop's larger share for long fibers |
+| First attempts take no turn, and spoiled five or more attempts of the update that held it. | Its new rivals are refused once it has used an eighth of its timeout. | |
+| Optimizing compilers ran for code that was barely warm, and refusals were interpreted. | Six times the thresholds; 500 HTTP requests before a gateway listens. | |
+
+Lanes also start at 4. In five alternating pairs on four cores, the slowest small request then took 2.4 to 3.2 s against 3.3 to 3.9 s.
+
+The checker's first 12 s, on five seeds: the median start, and the worst, in seconds. The machine was busy, and its speed drifted about twofold.
+The changes were not measured apart.
+
+| | Starts | Median answer | Slowest but scans and loads | Slowest answer | Slowest refusal |
+|---|---|---|---|---|---|
+| 9 nodes, 4 cores, before | 5 | 1.0, 1.4 | 4.8, 5.4 | 4.8, 5.4 | 1.1, 1.2 |
+| After | 10 | 0.3, 0.7 | 2.5, 3.2 | 3.4, 5.8 | 1.2, 1.7 |
+| 3 nodes, 2 cores, before | 5 | 1.4, 1.6 | 6.4, 7.8 | 6.4, 7.8 | 1.5, 2.5 |
+| After | 10 | 0.7, 1.2 | 3.9, 8.8 | 4.5, 8.8 | 1.8, 4.1 |
+
+With lanes still at 8, one start each: six nodes on two cores went from 13.2 s and seven failures to 6.7 s and none, and 28 nodes on four cores from 7.0 to 4.9 s.
+
+Refusals got no quicker, and their worst is worse. On two cores two of the ten starts broke the checker's 3 s, as did one of ten with lanes at 8.
+The checker is starved there too: in one traced run it sent one request in a whole second, and timed at 10.7 s a scan for which no gateway logged over 4.2 s.
+How much of a late refusal is the gateway's was not measured.
+
+Lowering the compilers' priority did little on four cores (4.6 and 4.7 s, one start each). Turning the optimizer off gave 3.1 s, but gives up the peak.
+The higher thresholds gave 2.8 s, and the peak on 32 cores after 140 s was 20,388 against an earlier run's 18,359.
 
 ## Surges on 32 cores
 
@@ -190,6 +219,17 @@ That choice was not measured by itself. Clients that retry at once are served wo
 
 In a profile on seven cores a refusal cost about 30 µs, half of it in `send` and `recv`. Decoding the form and writing the body were 4 µs, and are now
 skipped. Matching raw bytes ahead of Netty's decoder might save 8 more, at the price of a second HTTP parser; it was not built.
+
+Three more ideas did not replace these rules.
+
+- **At least 20 ms between two refusals on a connection** (78f147d). That should cost nothing to a pool whose connections are idle for as long. But on six cores a
+  pool at five times the peak had no such slack: its refusals took 5 s at the median. Retrying clients were served no better.
+- **5.5 refusals for each answer instead of 7.** Retrying clients got 80% against 81%, and refusals at five times the peak took 215 ms at p99 against 83.
+- **The same, without narrowing in a flood.** Retrying clients got 93%, since the lanes held more of them. But the lanes also held the open-loop pool's connections,
+  and its refusals took 50 ms at the median and 253 at p99.
+
+The driver now also reports a refusal's time once sent. At five times the peak that was 37 to 39 ms at p99 under all three settings, so the rest is a wait
+for a connection or a core. At twice the peak it was 53 ms, so that miss is not explained by the wait to be sent.
 
 ## A paused leader
 
