@@ -24,6 +24,7 @@ public final class LoopDisk {
   private static final long SHUT_DOWN = 0x8004587DL;
   private static final int WITHOUT_FLUSHING = 2;
   private static final long LOOP_DEVICE_MAJOR = 7;
+  private static final int FILL_TRIES = 5;
 
   private final Path image;
   private final Path folder;
@@ -69,12 +70,20 @@ public final class LoopDisk {
   public void fill(boolean wanted) throws IOException, InterruptedException {
     Path filler = folder.resolve("filler");
     Files.deleteIfExists(filler);
-    if (wanted) {
+    if (!wanted) {
+      return;
+    }
+    for (int tries = 1; ; tries++) {
       try {
         Programs.run("fallocate", "-l", SIZE, filler);
+        return;
       } catch (IOException full) {
         // It asks for more than there is, and keeps what it got.
-        if (Files.getFileStore(folder).getUsableSpace() > 1 << 20) {
+        if (Files.getFileStore(folder).getUsableSpace() <= 1 << 20) {
+          return;
+        }
+        // A node whose write has just failed may have deleted the unfinished file.
+        if (tries == FILL_TRIES) {
           throw full;
         }
       }
