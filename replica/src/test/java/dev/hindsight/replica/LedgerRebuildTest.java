@@ -11,6 +11,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.LedgerAdmin;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.LedgerServer;
 import dev.hindsight.storage.ShardView;
@@ -72,6 +73,7 @@ class LedgerRebuildTest {
       try (LedgerServer _ = ledger("empty");
           ReplicaServer a = replica("a");
           ReplicaServer b = replica("b")) {
+        await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
         assertEquals(1, LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of(), List.of()));
 
         Catalog catalog = LedgerClient.connect(gateway, MEMBERS).snapshot().join();
