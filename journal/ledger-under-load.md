@@ -60,6 +60,38 @@ steps down after the longest timeout without a majority's replies. Both come fro
 A longer patience in our own gate was not built: a leader that had stalled would still depose itself. So a stall of over half a second still
 causes an election. What a member can find waiting is now bounded, at about one round and four bunches for each client, so the election does not cause the next.
 
+## Members serve relays, not nodes
+
+**Problem.** On 984 machines the first queries brought the ledger down. Reading the code, every node had five ways to the members:
+
+| Message | Went to members | Now |
+|---|---|---|
+| Waits for a new layout, one or two a node | always | A relay shares one request among its nodes. |
+| Replicas' look-ups of commits | always | A relay answers from the links that its catalog has followed. Polls and older links pass through it. |
+| A first catalog, or one after a gap | always | The relay sends it. |
+| Snapshot rounds | when two relays took 315 ms | Only when all three of its relays are silent. |
+| Commits, reports and incarnations | when three relays were slow, or had no leader for a second | The same |
+
+Status is asked only by members and `cluster` commands. Polls still grow with the copies, at one for each in 10 s, because only a member knows the floor that goes with a last commit.
+Relays' rounds were also paced for one machine, at 6,700 a second in all; that is now 2,000, which costs 9 ms at the median with 27 relays.
+
+**Slow and dead look alike**, so the way round is kept but rationed. A relay that answers a ping is believed, and total silence must last 0.2 s for each relay in the cluster: the more nodes a mistake would
+send to the members, the longer each waits. With one or two relays nothing is rationed. With three, all paused, queries stalled for 1.8 s, and 0.7 s when all were killed; none failed.
+The price is a node whose relays all answer it and are all cut off from the ledger: it now fails. We did not build random direct probes for that, since a long outage of the ledger would again leave every node connected to it.
+
+`LedgerLoad` with TLS, 450 gateways, 500 replica nodes, 1,500 snapshots and 150 commits a second, for 90 s from cold. Five members shared one core; the clients and 27 relays, nine to a process, shared three.
+The machine was crowded. One run each:
+
+| | Commits | Snapshots | Failed | A member's sockets and pipes |
+|---|---|---|---|---|
+| Before (74ff5b2) | 0 | 537 | 41,123 | 925 to 979 |
+| After | all 13,505 | all 135,057 | 0 | 47 |
+
+The backlog took 19 s to clear, and there was one election. Two earlier runs of the new code, with all relays on one core and the first compiler tier only, were worse. With 27 relays a fifth of the requests failed and members had 250 sockets;
+with 9, most failed and members had 650. **Relays that are starved for long enough still send their nodes to the members.** The old code committed nothing in the setting with 9 either.
+
+A node first used four relays. The simulation showed that with no leader, the fourth still held a write when its 6 s ran out, so "not applied" became "unknown".
+
 ## Found on the way
 
 `RandomFaultsTest` failed at seed 242 once replicas polled less. The cause was older: a dead process's late `Incarnate` had ended its successor's

@@ -28,9 +28,7 @@ On real machines, 57 gateways ran with three relays only, so there is no pair to
 with 18 gateways and no relay. The members were still half busy at 2,500 queries a second, far more than three readers explain. Either gateways often
 fall back to them, since 15 ms is little on that network, or replicas' look-ups are the load. A count of direct rounds would tell.
 
-A relay is a role of its own rather than a gateway's second job, because its delay is that of 16 gateways' queries. It sends only
-changes. A gateway that needs a whole catalog, or whose copy is ahead of the relay's answer, does a direct round, which
-already handles both.
+A relay is a role of its own rather than a gateway's second job, because its delay is that of 16 gateways' queries.
 
 ## Loads failed on one-core replicas
 
@@ -216,7 +214,7 @@ We had guessed that paging would limit queries. It was the number of shards: 33 
 Adding the machines took a quarter of an hour, so the cluster ran for under seven minutes, once. It did not work, for one reason: everyone can turn to the five one-core members.
 At the start 950 nodes shook hands with them at once, and the members took a minute to find each other. A member had 3,900 open connections, four for each node, which suggests that
 callers gave up after 5 s of silence and dialled again. Under the first queries the ledger lost its leader, for up to 51 s at a time, while the median machine was a third busy.
-Relays do not prevent this, because a slow relay is a reason to go round it. We would next let a handshake wait, and have gateways and replicas reach members only through relays while any relay answers.
+A slow relay was a reason to go round it. [That has been changed](ledger-under-load.md#members-serve-relays-not-nodes); a handshake is still given up after 5 s.
 
 ## 48, 120 and 240 machines
 
@@ -225,6 +223,17 @@ ran on the same machines, so we cannot say why. The members are 60% busy even at
 
 Pausing the leader at 750 writes a second no longer unsettles the ledger for long, but it had three leaders in 3 s, and writes stalled until the old one came back. We did not find what they waited for. Queries were refused meanwhile,
 probably because drivers' connections and gateways' lanes filled with writes. Two steps of that series were lost, again because a driver that is late skips its step.
+
+## 120 machines, and a crowd
+
+One cluster ran for 30 minutes on 0f2222e. It peaked at 19,100 against 13,000, and loaded in a third of the time, which no change of ours explains: we take much of it to be better machines.
+(c469924 had likewise had lower tails on 211 machines than later code on 240: 36 ms at 3,000 a second, and 166 at 15,000.)
+
+**We had hoped that keeping nodes away would unload the leader. It did not:** 57% or 71% at 150 writes a second, by the machine that led, and 70% at 300, with 11 connections. Java had under 30% of its core, and its machine handled 13,000 to 18,000 TCP segments a second. At the peak, with 950 writes a second, it was only 55% busy,
+perhaps because busy relays ask less often. So its load seems to be the steady beat of Raft entries and rounds, which we did not take apart. What did change is that eight times the nodes add four points.
+
+The crowd that stood for those nodes stalled for a minute, twice, while the members had room and the real cluster was well. Its machine was half idle, with much time in the kernel. We suspected heaps growing under ZGC
+with 860 loops in two processes, and a third run with a heap touched beforehand started in 19 s and rode out the leader's pause. That is one run, with two things changed. A slow relay gets up to three times the requests, which may have prolonged the stalls.
 
 ## Rebalancing from history
 
