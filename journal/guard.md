@@ -111,7 +111,39 @@ On 32 quiet cores (10 million edges, seed 12, 12,119 queries/s) no lease was the
 after. The criterion took the one as an exact rate. It is now a test of two samples, which those counts pass narrowly (50 against 50.8), and a second one compares the pauses and the slowness with all calm seconds.
 
 A second run, at 13,440 queries/s, met both (9 and 87; 40 in 45 calm seconds and 56 in 80 troubled ones) and lost one lease. Which shape's, and when, was not recorded. Plans are revoked with no fault at all:
-one gateway revoked 7 in the three minutes of an `outage` run on the hostile workload, among 1,450 renewals. So the scenario's zero will be missed now and then, and it cannot yet tell such a loss from one that a pause caused.
+one gateway revoked 7 in the three minutes of an `outage` run on the hostile workload, among 1,450 renewals. A third run, on 20 shared cores at 6,152/s, lost two, and adopted 43 plans after none in the 10 s before.
+
+## What a pause could decide
+
+To see whether pauses caused any of that, I logged every verdict in two runs on 32 cores (seed 17, 10,894 queries/s), each after 115 calm seconds.
+
+| Calm, then from the first pause on | Adopted | Revoked | The criteria of the time |
+|---|---|---|---|
+| First run | 75, 26 | 1, 0 | met |
+| Second run | 11, 14 | 1, 4 | both missed |
+
+No trial that won an adoption was disturbed, and no revocation fell in a pause. Four of the six were plans on the edge, lost by 2 to 6 points in 60 pairs. But one, four seconds
+after the store turned slow, had 11 of its 44 pairs judged by work. So most was background, and I had been wrong that judging by work keeps a pause from revoking anything: it changes the question. Reading the code gave these paths, each now with a test.
+
+| Path | Mend |
+|---|---|
+| By work, a plan that is quicker but does more is doubted and revoked, and one that is slower but does less wins its entry duel | Such a verdict counts only if half the pairs were timed and give it by themselves. Renewal by work stays, for saturated machines. A bad plan that cannot be timed lapses. |
+| Once the copies at home are known to be silent, a run goes straight to the mirror and looked undisturbed | It is marked, unless those copies have long been slow: then the mirror's latency is the real one. |
+| Work is not quite free of pauses. A failed join on a mirror costs three requests for one, and a restarted copy repeats pages. That figure then stood for the plan in use, or blew a budget. | Such a run is no evidence in a contest, marks no constant as heavy, and has twice the budget. Ignoring all disturbed runs would again stop learning on a saturated machine. |
+| A rare class whose duel failed waited for its next query, and by then had lapsed | A cheap duel is repeated after a second. |
+
+Routing's speeds reach no plan, hedges are not counted as work, and a timeout gives no verdict.
+
+Both criteria failed with no fault, so they were replaced by [attribution](../docs/benchmarks.md#scenarios). That is looser in one place: a revocation far from a pause, or of an unexposed shape, no longer fails a run by
+itself. Four against one in the calm stretch passes, and happened twice; five against none would fail. Over all seven runs with a calm stretch there were 6 revocations in it and 12 after, which neither shows a rise nor excludes one.
+
+Whether the new criteria bite is shown only on made-up changes, in `AttributionTest`. One run with no run ever marked as disturbed (8 shared cores, seed 18, 1,817/s) did miss one: a revocation 2 s after a pause. But that shape
+was revoked again away from any pause, the counts against the calm stretch passed, and the machine was so busy that five latency and refusal targets were missed too.
+
+That shape showed another fault, not mended. Twice in five seconds its counts were taken to have moved, and the model put it on the same plan, which the guard revoked within two. A revocation does not outlast a change of counts.
+
+The counters found a worse one. In two runs on seed 18 they showed 5,772 and 61,694 adoptions, where 39 and 15 plans had changed. A shape that is evicted while it waits for a search hears no decisions. It won, stayed on its old plan, was
+rewarded and searched again. A test reproduces that loop; that it was the one in those runs is inferred. A win that changes nothing now counts as a miss, and `thrash` also judges the counter. Seed 18 then counted 6, on 8 cores.
 
 ## Old constants kept a misled plan for 74 s
 

@@ -143,6 +143,21 @@ need 2.9 to 3.1 times the best work on seed 1, and 5.6 on seed 2. Regret is then
 query costs three times as much, seed 11 gave 9.2. What is left is 25 requests a query, because any few dozen keys lie in all twelve stores. Fewer would take another way of
 running, such as one request to a store for all the patterns of a star.
 
+## Other runs
+
+The manual has the current figures. These are older, or from a machine that was short of CPU.
+
+| `bench gain` | Throughput over the baseline's (rounds) |
+|---|---|
+| Stand-in, seed 11, 32 cores; another on ten; 2 million edges on six | 1.15 (0.99 to 1.15); 1.09; 1.16 (0.91 to 1.25) |
+| Drug data, six cores; 32 on a busy host | 1.32 (1.13 to 1.78); 1.51 (0.52 to 1.59) |
+| Hostile, 1 million edges, six cores | 5.2 (4.7 to 5.6) |
+| Hostile, 2 million edges, seed 20, eight shared cores | 9.0 (8.5 to 10.0), flattered by a baseline that spent its CPU on refusals |
+
+- `learning` on 20 shared cores (seed 16, 3,500/s): regret 1.04 both times against the baseline's 4.4, with 6% refused.
+- `staleness` on seed 14 at that cluster's whole peak, 8,000/s: after the load 2,981 queries were refused, and the p99 took 27 s to settle. The delete met every target.
+- `outage` for 100 s on 32 cores at 7,095/s: p99 15 ms, and a peak of 13,417 before and 15,199 after.
+
 ## Wrong guesses
 
 - **A 95% bound after every pair is not a 95% test.** An equal plan won 12% of simulated contests, because one heavy query

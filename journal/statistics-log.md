@@ -63,7 +63,9 @@ The file never passed 18 MB. After 5.8 million runs it replayed in 58 ms and com
 | Folded | 1.2% | 0.7% | 0 |
 | Every run sent whole | 1.6% | 2.6% | 0 |
 
-So at this rate folding saves the 3% target and no samples. Whole runs would first be shed at 4,096 for each event loop in a quarter of a second.
+On 32 cores at 15,564 queries/s the folded shares were 0.27% and 0.49%. In a profile just before, recording on the event loops was 60 of the gateways' 14,108 samples, and gateways used 52% of the CPU time: 0.2% more.
+
+So at the lower rate folding saves the 3% target and no samples. Whole runs would first be shed at 4,096 for each event loop in a quarter of a second.
 
 ## Many gateways
 
