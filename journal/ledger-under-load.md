@@ -90,6 +90,10 @@ The machine was crowded. One run each:
 The backlog took 19 s to clear, and there was one election. Two earlier runs of the new code, with all relays on one core and the first compiler tier only, were worse. With 27 relays a fifth of the requests failed and members had 250 sockets;
 with 9, most failed and members had 650. **Relays that are starved for long enough still send their nodes to the members.** The old code committed nothing in the setting with 9 either.
 
+`hindsight faults` kept every promise that it tested with one, two and three relays (seeds 6002, 6003 and 6001; 16 minutes of kills, pauses, partitions and changes). **Seed 6004, with four relays and every kind of fault, has no clean run.**
+The first failed only its backups, which had inherited another cluster's token. The second was killed when the machine ran out of memory. The third, on 0f2222e, broke Prompt, Quick and Recovers in its first episode, while the whole machine
+was stalled for memory; it went on as that ended, and the first run had recovered from the same episode in 12 s. The first and third had no wrong answer or lost write.
+
 A node first used four relays. The simulation showed that with no leader, the fourth still held a write when its 6 s ran out, so "not applied" became "unknown".
 
 ## Found on the way
