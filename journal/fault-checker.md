@@ -162,7 +162,7 @@ being validated spoiled 134 answers in 25 s.
 
 ## The second two hours
 
-[The manual](../docs/promises.md#results) has the totals. Every run had `--duration 8m --loop-disks --faketime`.
+They gave 1,434,592 exact answers and lost none of 285,691 writes. Every run had `--duration 8m --loop-disks --faketime`.
 
 | Seeds | Faults | Cluster | Failed checks |
 |---|---|---|---|
@@ -180,7 +180,70 @@ The seeds of the first two hours that had failed on a cold or flooded gateway (2
 passed one unchanged repeat on a commit from 78c73fc on, under the stricter checks.
 
 In 4055 `slow-disk` met the member that had just become the ledger's leader. Writes on both gateways took as long as each freeze, blind ones
-too, while queries went on. So a leader seems to keep its post, and to hold commits up, while its own log cannot be synced. No remedy has been tried.
+too, while queries went on. So a leader seems to keep its post, and to hold commits up, while its own log cannot be synced. It now [hands over](ledger-leader.md).
+
+## Tokens, graphs, cancellation and rebuilds
+
+These were promised, but had met no fault. Three clients (`--clients`) and two kinds (`slow-leader`, `lost-ledger`) were added.
+A PUT does not commute with other writes, so a graph has one write at a time, and is only read after one that is in doubt.
+Three bugs were planted in one copy of 87e8bc5, and each caught in a minute: a gateway that remembers grants, a cancel that does
+nothing, and a PUT that does not replace.
+
+Seeds 5001 to 5017 ran while the server was still changing, after one trial, 4901. Seed 5015 never started, for want of nodes for its cells. These failed:
+
+| Seeds | Seen | Cause | Since |
+|---|---|---|---|
+| 5004, 5006 | An update sent to `/sparql` got a 503 with no `outcome` | Its token was checked before the request was known to be a write | 35ed0ef; 5004 passed one repeat |
+| 5005, 5008 | With every member wiped, 157 stale answers in 5005, and writes refused with 400 | The empty ledger served for 0.8 s, and a gateway took its version 0 as confirming its own catalog | 8e90ccf; 5005 passed one repeat |
+| 4901, 5008 | A rebuild lost one acknowledged write in each | Its replicas were killed with the whole ledger, milliseconds after the acknowledgement | **Not fixed**: that needs a further synced round in every write. The check stays strict. |
+
+## The final check
+
+[The manual](../docs/promises.md#results) has the totals. Every run had `--loop-disks --faketime` and four cores, with five on a machine.
+
+| Name | Options |
+|---|---|
+| NET | `kill,restart,pause,partition,one-way,split,delay,loss,clock` |
+| DISK | `full-disk,slow-disk,empty-disk,rollback,flip,cut-short,rot` |
+| OUT | `gateway,late-commit,store-down,ledger-down,crash-all,power-cut,surge,flood` |
+| CHANGES | `split-shard,move-copy,read-only-copy,mirror,upset-change,add-store,add-gateway,replace,replace-ledger,drain,rebalance,rolling-restart` |
+| CLIENTS | `--clients graphs,tokens,cancels` |
+| COLD | `--java-options=replica=-Dhindsight.segmentMemoryMib=0` |
+
+The lists of 4013 and 4055 had not been kept, so theirs are reconstructed, and their episodes may differ from those that failed. Those two had
+`--duration 8m`. The rest had `--duration 10m`, and `-Xms512m` for gateways and ledger members (in 8106 and 8107, for relays too).
+
+| Seed | `--faults` | Other options | Result |
+|---|---|---|---|
+| 4013 | CHANGES | `--replicas 5 --nodes 9` | Passed |
+| 4055 | DISK`,decay,reload` | COLD | Passed |
+| 8101 | CHANGES | `--nodes 0 --relays 3` CLIENTS | Passed |
+| 8102 | OUT`,`NET | CLIENTS | Passed |
+| 8103 | `samples-delayed,samples-lost,samples-cut` | `--nodes 0` | Passed |
+| 8104 | `lost-ledger,layout,add-store,slow-leader` | `--nodes 0 --shards 1 --relays 1` CLIENTS | Passed |
+| 8105 | NET`,`DISK`,slow-leader` | `--replicas 5 --nodes 9` CLIENTS | A checker fault; stalled; **1 Explicit** |
+| 8106 | `planners-down,misleading,long-pause` | `--nodes 0 --relays 2` | Passed |
+| 8107 | NET`,`DISK`,slow-leader` | `--nodes 12 --cells 3 --relays 1` | Passed |
+| 8108 | `decay,mid-answer,hang-up,mirrored-join,reload,flip,rot,power-cut` | COLD CLIENTS | Passed |
+| 8109 | OUT`,`DISK`,slow-leader` | `--nodes 3` CLIENTS | Passed |
+| 8110 | CHANGES`,layout` | CLIENTS | Stalled; no verdict yet |
+| 8112 | OUT`,slow-leader,delay,loss` | `--replicas 5 --nodes 9` | Stalled; passed |
+| 8114 | `lost-ledger,layout,power-cut,long-pause` | CLIENTS | Stalled; passed |
+| 8115 | NET`,`OUT | `--nodes 0 --relays 3` CLIENTS | Stalled; passed |
+
+**The checker fault.** `full-disk` filled a disk, a merge failed and deleted its unfinished file, and the checker, finding free space, reported its own
+`fallocate` as a failure to recover. It now fills again (6cdf07e).
+
+**The stall.** The machine ran short of memory, and for over four minutes hardly any process ran, the checkers included. Five runs were under way.
+Seeds 8105, 8110 and 8114 broke Prompt, Available and Writable thousands of times, and the last two Quick. In 8112 and 8115 a command timed out, and 8115 left no history.
+Every violation lies in those minutes, and the four histories hold no wrong data. Each seed ran once more, on 6cdf07e, with heaps of at most 2 GB for
+gateways, 1 GB for ledger members and 512 MB for relays (`-Xms256m`). An earlier start of the whole check had run out of memory before any load began.
+One repeat of 8110 was stopped midway, with no verdict, to spare memory.
+
+**The failure.** In a `split`, one `POST /tokens` got the code `WRITE_OUTCOME_UNKNOWN` with no `outcome`. The check takes a change of tokens either as a write, which
+needs an `outcome`, or not, and then it may not have a write's code. Nothing was lost. Neither the server nor the check has been changed.
+
+Seed 6004, with four relays and all kinds, has no clean run. A stray `HINDSIGHT_TOKEN` failed its backups, then it was killed for memory, and then it broke Prompt, Quick and Recovers in the same stall.
 
 ## Failures with relays
 
@@ -196,4 +259,5 @@ snapshot failed or was stale. So the first run was probably short of CPU too.
 - A failed write's fate was first read from its `code`. It is in `outcome`, so deadlines were wrongly
   reported as unexplained.
 - Seven clusters at once were expected to fit in 125 GB, going by resident sizes. ZGC commits about twice that. The
-  machine ran out, and eight runs ended with no verdict. The six new seeds among them were run again.
+  machine ran out, and eight runs ended with no verdict. The six new seeds among them were run again. It happened twice more: each ZGC
+  process commits a 64th of the machine's memory as it starts, and a run grows to 20 GB. Runs that share a machine need `-Xmx`.
