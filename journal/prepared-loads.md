@@ -84,3 +84,22 @@ We also blamed ZGC for filling its heap, but a node already had a soft limit. Th
 One load of 300 million edges failed after three minutes because no member led the ledger for the 6 s that a commit is offered.
 We suspect that the ledger's syncs waited behind the load's files, and did not prove it. A load now offers the same commit for a minute,
 as long as every offer so far certainly had no effect, and large files are synced as they grow. A test covers the first; the second's effect was not measured.
+
+## What a load's commit costs a gateway
+
+On six cores of a busy machine, at 2,000 queries a second, a load of only 6,000 triples each second took the seconds' p99 from about 8 ms to 20. Each commit made the gateway sum
+every count, cost every plan and compile it again, on its event loops and all at once: 15% of its samples. Those are now kept unless the load was of their own predicates (984cc5a, 3981bc5).
+In one noisier run afterwards, such loads made no difference that showed.
+
+That did not cure large loads. No collector's pause passed 25 ms, and the event loops' wait for a core doubled or tripled, since three replicas link and merge at once. So we had those threads, and
+the gateway's builders, yield every 0.2 ms (8105089). It was switched every 3 s during a steady load, and these are geometric means of the seconds' p99 in three runs:
+
+| | p99, ms | A load at full speed, million triples a second |
+|---|---|---|
+| As it is | 25, 59, 52 | 1.38, 1.40, 1.27 |
+| Yielding | 27, 33, 43 | 1.27, 1.16, 1.23 |
+
+The gain was within the noise and the loss was not small, so it was removed.
+
+On 32 cores the final code's p99 was 87 and 216 ms during a load, against 14 without, where 805131b had 29. The JVM's default thresholds for compiling gave 187, so the raised ones are not the cause.
+But the script that sends the load was new too, and the two commits were never compared under one script on a quiet machine. On eight busy cores both had p99s of over 200 ms under it. **The cause is open.**

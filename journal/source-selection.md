@@ -101,3 +101,22 @@ summary that widens. Caching fragments as well [gained nothing](round-trips.md#k
 The cost model takes it that the filters which a plan needs are held, and knows nothing of covers. A plan
 that is tried before its filters exist can lose unfairly, and waits a dozen searches for another chance.
 `COUNT(*)` over a predicate must still read the triples of stores whose namespaces overlap.
+
+## Why the result cache gained only 2%
+
+At 300 million edges, with writes, the cache raised the peak from 20,480 to 20,936 queries a second. Counters for each kind of miss showed why. These are the last 10 s
+of one run each, with 10 million edges, 100,000 drawn queries and one gateway on six cores of a busy machine; `cache=off` gave 6,641 a second.
+
+| The write clock | Hits | Not seen before | Second sighting | Seemed written | Queries/s |
+|---|---|---|---|---|---|
+| Two shared cells for a region | 66% | 4% | 1% | 29% | 8,717 |
+| Buckets that name their last eight writes | 80% | 4% | 1% | 15% | 11,307 |
+
+Nothing was evicted, no write touched everything, and 0.2% of results were too large. The cells had no tags. By arithmetic, a write elsewhere was taken for a region's own
+1% of the time here, and 7% at 1,000 writes a second. That sounds small, but an answer has about a hundred regions, and the dearest answers have the most.
+
+Afterwards, each of 6,395 such misses was traced to a write to a subject or an object that the query had really read, and none to a shared tag, a full bucket or a whole predicate.
+So this traffic allows little more than those 80%. The stand-in's writes copy triples that are there already, and a cache could learn to see through that, but real writes would not oblige.
+Regions for a subject and object together were not tried. Checking a hit's regions took 9% of the gateway's samples, so their buckets are now fetched all at once; that was not measured apart.
+
+With the new clock and a warm-up of 90 s in place of 50, the cache doubles the peak at 300 million edges. Some of that is the warm-up: each gateway must see each query twice.

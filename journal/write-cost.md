@@ -48,6 +48,9 @@ was a third busy. But the one disk was always busy, with 36,000 writes a second 
 that had 27 to 41 runnable at the moments sampled and lost 4 to 9% of its time to its host. Replicas' young collections took 12 ms at the median, which is why the spare voter is now asked by the
 usual staging time and not after 15 ms; that change was not measured apart.
 
+Commit 0f2222e, with seed 41 and a quiet host, had a p50 of 11.7 ms and a p99 of 25.2. We also tried the folders on tmpfs, to test the guess about the disk. But the host
+took a third of the cores' time in the run on disk and an eighth in the other, and both refused writes, so the guess stands untested.
+
 A write waits for the entry under way and then its own, so two entries in flight is what we would try next. After that, the design below.
 
 ## Not built
