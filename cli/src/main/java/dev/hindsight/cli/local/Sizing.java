@@ -12,6 +12,18 @@ import java.util.List;
 /** Shares one machine's cores and memory among a local cluster's processes. */
 record Sizing(ClusterConfig config, int cores, long memoryMib) {
   private static final long SMALLEST_HEAP_MIB = 256;
+  private static final int FEW_CORES = 8;
+
+  /**
+   * Six times the default counts. On few cores, a new cluster's compilers would take what its first
+   * requests need. On many, waiting only keeps it slow for longer.
+   */
+  private static final List<String> OPTIMIZE_LATE =
+      List.of(
+          "-XX:Tier4InvocationThreshold=30000",
+          "-XX:Tier4MinInvocationThreshold=4000",
+          "-XX:Tier4CompileThreshold=100000",
+          "-XX:Tier4BackEdgeThreshold=300000");
 
   static Sizing ofThisMachine(ClusterConfig config) {
     long bytes =
@@ -69,6 +81,9 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     }
     if (System.getProperty("os.name").equals("Linux") && heapsFitInHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
+    }
+    if (cores <= FEW_CORES) {
+      options.addAll(OPTIMIZE_LATE);
     }
     options.addAll(extra);
     return options;
