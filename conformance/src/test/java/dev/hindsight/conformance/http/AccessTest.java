@@ -157,8 +157,8 @@ class AccessTest extends OnSmallCluster {
   }
 
   @Test
-  void anUpdateThatIsRefusedForItsTokenSaysThatItWasNotApplied() {
-    for (String target : List.of("/sparql", "/update")) {
+  void aWriteThatIsRefusedForItsTokenSaysThatItWasNotApplied() {
+    for (String target : List.of("/sparql", "/update", "/tokens")) {
       Client.Reply reply =
           anonymous.token("wrong").send("POST", target, "application/sparql-update", "CLEAR ALL");
       assertEquals("WRITE_NOT_APPLIED", reply.json().path("outcome").asText(), reply.body());

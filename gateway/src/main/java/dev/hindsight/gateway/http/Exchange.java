@@ -309,7 +309,9 @@ public final class Exchange {
       LOG.error("{} {} failed", method(), path(), failure.getCause());
       failure = new HindsightException(ErrorCode.INTERNAL, "an internal error; see the node's log");
     }
-    if (outcome != null && failure.code().httpStatus() == 503) {
+    if (failure.code() == ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+      outcome = failure.code();
+    } else if (outcome != null && failure.code().httpStatus() == 503) {
       failure = new HindsightException(outcome, failure.getMessage());
     }
     int status = failure.code().httpStatus();

@@ -61,7 +61,7 @@ enum Route {
     return !exchange.method().equals("GET")
         && !exchange.method().equals("HEAD")
         && switch (this) {
-          case UPDATE, DATA, LOAD -> true;
+          case UPDATE, DATA, LOAD, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };

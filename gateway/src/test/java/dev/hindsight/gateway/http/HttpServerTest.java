@@ -342,6 +342,21 @@ class HttpServerTest {
   }
 
   @Test
+  void aWriteInDoubtIsNeverReportedAsNotApplied() throws IOException {
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+              throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, "no answer");
+            })) {
+      assertTrue(
+          server
+              .talk("DELETE / HTTP/1.1\r\nConnection: close\r\n\r\n")
+              .contains("\"outcome\":\"WRITE_OUTCOME_UNKNOWN\""));
+    }
+  }
+
+  @Test
   void aBodyWithNoLengthIsNotReadAsEmpty() throws IOException {
     try (TestServer server =
         new TestServer(exchange -> exchange.response().json(200, exchange.stream() != null))) {
