@@ -91,7 +91,7 @@ On six cores of a busy machine, at 2,000 queries a second, a load of only 6,000 
 every count, cost every plan and compile it again, on its event loops and all at once: 15% of its samples. Those are now kept unless the load was of their own predicates (984cc5a, 3981bc5).
 In one noisier run afterwards, such loads made no difference that showed.
 
-That did not cure large loads. No collector's pause passed 25 ms, and the event loops' wait for a core doubled or tripled, since three replicas link and merge at once. So we had those threads, and
+That did not cure large loads. Collectors' pauses seldom passed 15 ms, but the event loops' wait for a core doubled or tripled, since three replicas link and merge at once. So we had those threads, and
 the gateway's builders, yield every 0.2 ms (8105089). It was switched every 3 s during a steady load, and these are geometric means of the seconds' p99 in three runs:
 
 | | p99, ms | A load at full speed, million triples a second |

@@ -109,7 +109,7 @@ of one run each, with 10 million edges, 100,000 drawn queries and one gateway on
 
 | The write clock | Hits | Not seen before | Second sighting | Seemed written | Queries/s |
 |---|---|---|---|---|---|
-| Two shared cells for a region | 66% | 4% | 1% | 29% | 8,717 |
+| Two shared cells for a region | 65% | 4% | 1% | 29% | 8,717 |
 | Buckets that name their last eight writes | 80% | 4% | 1% | 15% | 11,307 |
 
 Nothing was evicted, no write touched everything, and 0.2% of results were too large. The cells had no tags. By arithmetic, a write elsewhere was taken for a region's own
