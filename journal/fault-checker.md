@@ -226,7 +226,7 @@ The lists of 4013 and 4055 had not been kept, so theirs are reconstructed, and t
 | 8107 | NET`,`DISK`,slow-leader` | `--nodes 12 --cells 3 --relays 1` | Passed |
 | 8108 | `decay,mid-answer,hang-up,mirrored-join,reload,flip,rot,power-cut` | COLD CLIENTS | Passed |
 | 8109 | OUT`,`DISK`,slow-leader` | `--nodes 3` CLIENTS | Passed |
-| 8110 | CHANGES`,layout` | CLIENTS | Stalled; no verdict yet |
+| 8110 | CHANGES`,layout` | CLIENTS | Stalled; passed |
 | 8112 | OUT`,slow-leader,delay,loss` | `--replicas 5 --nodes 9` | Stalled; passed |
 | 8114 | `lost-ledger,layout,power-cut,long-pause` | CLIENTS | Stalled; passed |
 | 8115 | NET`,`OUT | `--nodes 0 --relays 3` CLIENTS | Stalled; passed |
@@ -241,7 +241,16 @@ gateways, 1 GB for ledger members and 512 MB for relays (`-Xms256m`). An earlier
 One repeat of 8110 was stopped midway, with no verdict, to spare memory.
 
 **The failure.** In a `split`, one `POST /tokens` got the code `WRITE_OUTCOME_UNKNOWN` with no `outcome`. The check takes a change of tokens either as a write, which
-needs an `outcome`, or not, and then it may not have a write's code. Nothing was lost. Neither the server nor the check has been changed.
+needs an `outcome`, or not, and then it may not have a write's code. Nothing was lost. The check was left as it is, and 3808263 gives those changes an `outcome`.
+
+Four runs on 3808263 passed, each with `--duration 10m`, CLIENTS and the smaller heaps. All 32 changes of tokens that got a 503 had an `outcome`, though none was unknown, as the one that failed had been.
+
+| Seed | `--faults` | Other options |
+|---|---|---|
+| 8105, repeated | As above | As above |
+| 8201 | NET`,`OUT`,slow-leader` | |
+| 8202 | CHANGES`,split,ledger-down` | `--nodes 9 --relays 3`, and 1 GB for relays |
+| 8203 | DISK`,decay,mid-answer,hang-up,mirrored-join,reload,misleading` | COLD |
 
 Seed 6004, with four relays and all kinds, has no clean run. A stray `HINDSIGHT_TOKEN` failed its backups, then it was killed for memory, and then it broke Prompt, Quick and Recovers in the same stall.
 
