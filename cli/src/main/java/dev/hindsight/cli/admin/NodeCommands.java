@@ -11,6 +11,7 @@ import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.deploy.Deployment;
 import dev.hindsight.cli.deploy.Host;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.local.Patience;
 import dev.hindsight.cli.node.NodeControl;
 import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.wire.Address;
@@ -18,6 +19,7 @@ import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,11 +170,16 @@ final class NodeCommands {
         .forEach(shard -> groups.add(shard.voters()));
     groups.removeIf(group -> !group.contains(node.name()));
     for (List<String> group : groups) {
-      Map<String, NodeReport> reports = changer.operator().reports(group);
-      reports.remove(node.name());
+      List<String> others = group.stream().filter(name -> !name.equals(node.name())).toList();
+      // Just after another change, a copy may be catching up for a moment.
       Usage.require(
-          reports.values().stream().filter(report -> report.state().isReady()).count()
-              > group.size() / 2,
+          Patience.await(
+              Duration.ofSeconds(15),
+              () ->
+                  changer.operator().reports(others).values().stream()
+                          .filter(report -> report.state().isReady())
+                          .count()
+                      > group.size() / 2),
           "without %s, too few of %s are ready".formatted(node.name(), String.join(", ", group)));
     }
   }
