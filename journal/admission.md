@@ -192,6 +192,9 @@ How much of a late refusal is the gateway's was not measured.
 
 Lowering the compilers' priority did little on four cores (4.6 and 4.7 s, one start each). Turning the optimizer off gave 3.1 s, but gives up the peak.
 The higher thresholds gave 2.8 s, and the peak on 32 cores after 140 s was 20,388 against an earlier run's 18,359.
+**That one run misled us.** In three alternating runs on 32 cores, with 70 s of warm-up, 0f2222e peaked at 19,898 to 21,469 and loaded 1.36 to 1.62 million triples a second: 1.01 and 0.77
+times `first-complete`. With the thresholds raised only in local clusters on eight cores or fewer, 3808263 had 22,013 to 24,374 and 1.89 to 2.25: 1.04 and 1.22 times, on another seed and host.
+On four cores the raised ones load faster: 0.44 to 0.58 million in three noisy runs, against 0.34 and 0.37.
 
 ## Surges on 32 cores
 
