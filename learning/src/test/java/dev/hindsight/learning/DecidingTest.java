@@ -1,12 +1,11 @@
 package dev.hindsight.learning;
 
+import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.Quad;
-import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.Endpoints;
@@ -254,13 +253,5 @@ class DecidingTest {
     Map<String, Number> metrics = new HashMap<>();
     guard.addMetrics(metrics);
     return metrics.get("hindsight_" + name + "_total").longValue();
-  }
-
-  private static Quad quad(int store, String subject, String predicate, String object) {
-    return new Quad(
-        Term.iri("urn:x:" + subject),
-        Term.iri("urn:x:" + predicate),
-        Term.iri("urn:x:" + object),
-        Term.iri("urn:store:s" + store));
   }
 }

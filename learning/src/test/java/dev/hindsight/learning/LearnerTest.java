@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -382,14 +383,6 @@ class LearnerTest {
 
   private void planner() {
     planners.add(PlannerServer.start(folder.resolve("p0"), List.of("p0"), networks.start("p0")));
-  }
-
-  private static Quad quad(int store, String subject, String predicate, String object) {
-    return new Quad(
-        Term.iri("urn:x:" + subject),
-        Term.iri("urn:x:" + predicate),
-        Term.iri("urn:x:" + object),
-        Term.iri("urn:store:s" + store));
   }
 
   private static void until(BooleanSupplier condition) {

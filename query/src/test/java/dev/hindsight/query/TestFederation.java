@@ -79,6 +79,15 @@ public final class TestFederation implements Network, AutoCloseable {
     KeyFilterService.start(this, views);
   }
 
+  /** A triple of IRIs under {@code urn:x:}, in a store's own graph. */
+  public static Quad quad(int store, String subject, String predicate, String object) {
+    return new Quad(
+        Term.iri("urn:x:" + subject),
+        Term.iri("urn:x:" + predicate),
+        Term.iri("urn:x:" + object),
+        Term.iri("urn:store:s" + store));
+  }
+
   /** The host's nodes hold the store too. */
   public void mirror(int store, int host) {
     catalog = catalog.apply(new LayoutChange.AddMirror("s" + store, "s" + host));
