@@ -102,7 +102,7 @@ public final class Catalog {
   }
 
   /** A term with its length, and a store or a mask of stores. */
-  static long bytes(Term term) {
+  public static long bytes(Term term) {
     return term.bytes().length + 14L;
   }
 

@@ -10,13 +10,16 @@ import org.jspecify.annotations.Nullable;
  * What everyone needs to know of one write. The data itself goes only to replicas.
  *
  * @param shards the shards that hold a batch of it, ascending; may be empty
- * @param graphs the graphs that it inserts into or assigns, with their homes
+ * @param graphs the graphs that it changes or assigns, with their homes
  * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
- *     always need an {@link Effect}
+ *     need an {@link Effect}, unless the record is {@linkplain #isVague vague}
  */
 public record CommitRecord(
     WriteId id, int[] shards, List<GraphHome> graphs, List<Effect> effects, long wholeStores)
     implements Change {
+  /** No IRI is empty. An effect on this predicate marks a record as {@linkplain #isVague vague}. */
+  static final Term UNLISTED = Term.iri("");
+
   public record GraphHome(Term graph, int store) {}
 
   /** One quad, by the {@code Term.hash} of its subject and object. */
@@ -66,6 +69,15 @@ public record CommitRecord(
           in.bool() ? Counts.decode(in) : null,
           in.bool() ? in.list(_ -> new Key(in.fixed(), in.fixed(), in.bool())) : null);
     }
+  }
+
+  /**
+   * Whether the write has too many graphs or predicates to list. Besides those that are listed, it
+   * may then insert and delete under any that the catalog already gives its {@code wholeStores}.
+   */
+  public boolean isVague() {
+    return wholeStores != 0
+        && effects.stream().anyMatch(effect -> effect.predicate.equals(UNLISTED));
   }
 
   public static CommitRecordBuilder builder() {

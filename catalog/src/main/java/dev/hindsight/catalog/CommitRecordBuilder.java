@@ -53,12 +53,25 @@ public final class CommitRecordBuilder {
   /** Notes one predicate of a bulk load. Its shards and graphs must be noted too. */
   public CommitRecordBuilder load(
       int store, Term predicate, Namespaces subjects, Namespaces objects, Counts counts) {
+    declare(store, predicate, subjects, objects);
     Draft draft = draft(store, predicate);
-    draft.subjects = draft.subjects.union(subjects);
-    draft.objects = draft.objects.union(objects);
     draft.loaded = draft.loaded == null ? counts : draft.loaded.plus(counts);
     draft.keys = null;
     return this;
+  }
+
+  /** Widens a store's summary, for a write that is still to come. */
+  public CommitRecordBuilder declare(
+      int store, Term predicate, Namespaces subjects, Namespaces objects) {
+    Draft draft = draft(store, predicate);
+    draft.subjects = draft.subjects.union(subjects);
+    draft.objects = draft.objects.union(objects);
+    return this;
+  }
+
+  /** Makes the record {@linkplain CommitRecord#isVague vague} about a store. */
+  public CommitRecordBuilder vague(int store) {
+    return deleteMany(store, CommitRecord.UNLISTED, 0).deleteAny(store);
   }
 
   /** Notes that any triple of the predicate may be deleted, and about how many are. */

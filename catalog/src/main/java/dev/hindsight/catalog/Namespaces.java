@@ -32,6 +32,10 @@ public final class Namespaces {
     return this == ANY || Arrays.binarySearch(sorted, namespace) >= 0;
   }
 
+  public boolean containsAll(Namespaces other) {
+    return union(other) == this;
+  }
+
   public boolean isEmpty() {
     return this != ANY && sorted.length == 0;
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.commit;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.SegmentFile;
@@ -10,6 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
 import java.io.IOException;
@@ -18,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +62,7 @@ public final class BulkLoad {
     final Shard shard;
     final boolean deleting;
     final List<SegmentFile> files = new ArrayList<>();
-    LoadStatistics statistics = LoadStatistics.EMPTY;
+
     @Nullable Run run;
 
     Lane(Shard shard, boolean deleting) {
@@ -72,13 +73,13 @@ public final class BulkLoad {
 
   private record LaneKey(int shard, boolean deleting) {}
 
-  private record StoreKey(int store, boolean deleting) {}
-
   private final LoadWorkshop workshop;
   private final Committer committer;
   private final Layout layout;
   private final Write rest;
   private final Homes homes;
+  private final LoadLimits limits;
+  private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
   private final Path folder;
   private final Uploads uploads;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
@@ -97,6 +98,7 @@ public final class BulkLoad {
     this.rest = rest;
     layout = catalog.layout();
     homes = new Homes(catalog, rest);
+    limits = new LoadLimits(catalog);
     uploads = new Uploads(workshop.network(), workshop.waiters(), layout, id);
     folder = workshop.enter(this, id);
     keepAlive();
@@ -120,6 +122,10 @@ public final class BulkLoad {
     private final boolean deleting;
     private final Run.@Nullable Block[] blocks = new Run.Block[layout.shards().size()];
     private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+
+    /** By store, the predicates that the limits have heard of. */
+    private final @Nullable TermTable[] predicates = new TermTable[layout.stores().size()];
+
     private byte[] lastGraph = {};
     private int lastStore;
     private int heldBytes;
@@ -147,6 +153,7 @@ public final class BulkLoad {
       if (lastStore == Homes.NONE) {
         return;
       }
+      count(predicate);
       List<Shard> shards = layout.shardsOf(lastStore);
       int shard =
           (shards.size() == 1 ? shards.getFirst() : layout.shardFor(lastStore, subject.hash()))
@@ -167,11 +174,25 @@ public final class BulkLoad {
       }
     }
 
+    private void count(Slice predicate) {
+      TermTable known = predicates[lastStore];
+      if (known == null) {
+        known = new TermTable();
+        predicates[lastStore] = known;
+      }
+      int before = known.size();
+      if (known.intern(predicate.array(), predicate.offset(), predicate.length()) > before) {
+        limits.predicate(lastStore, predicate.toTerm(), deleting);
+      }
+    }
+
     private void enter(Term graph) {
       lastStore = deleting ? homes.existing(graph) : homes.forInsert(graph);
       lastGraph = graph.bytes();
       if (lastStore == Homes.NONE) {
         homeless.add(graph);
+      } else if (!deleting) {
+        limits.graph(graph);
       }
     }
 
@@ -254,8 +275,12 @@ public final class BulkLoad {
     built.files().forEach(path -> files.add(uploads.send(lane.shard, path)));
     synchronized (lane) {
       lane.files.addAll(files);
-      lane.statistics = lane.statistics.plus(built.statistics());
     }
+    statistics.compute(
+        new LoadContents.Side(lane.shard.store(), lane.deleting),
+        (_, known) ->
+            (known == null ? built.statistics() : known.plus(built.statistics()))
+                .detailing(LoadContents.DETAILED_PREDICATES));
   }
 
   /**
@@ -289,7 +314,8 @@ public final class BulkLoad {
                     rest.withIdempotencyKey(idempotencyKey),
                     addition,
                     Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
-                    Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis())))
+                    Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    workshop.waiters()))
         .whenComplete(
             (_, cause) ->
                 cleanUp(
@@ -310,16 +336,31 @@ public final class BulkLoad {
     awaitBuilders();
     check();
     uploads.settled().completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
-    Map<StoreKey, LoadStatistics> byStore = new HashMap<>();
-    for (Lane lane : lanes.values()) {
-      byStore.merge(
-          new StoreKey(lane.shard.store(), lane.deleting), lane.statistics, LoadStatistics::plus);
-    }
+    LoadContents contents = new LoadContents(statistics);
+    declare(contents);
     return split -> {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
-      byStore.forEach((key, all) -> split.addStatistics(key.store(), key.deleting(), all));
+      split.describe(contents::describe);
       homeless.forEach(split::requireHomeless);
     };
+  }
+
+  private void declare(LoadContents contents) {
+    var declarations = contents.declarations(committer.known());
+    for (Consumer<CommitRecordBuilder> names : declarations) {
+      committer
+          .commit(
+              Write.EMPTY,
+              split -> split.describe((_, record) -> names.accept(record)),
+              COMMIT_PATIENCE_MILLIS,
+              COMMIT_PATIENCE_MILLIS,
+              workshop.waiters())
+          .join();
+    }
+    if (!declarations.isEmpty()) {
+      // On an older catalog, the load's own record would list them all again.
+      committer.snapshot().join();
+    }
   }
 
   /** Ends the load without a trace. It does not block, and does nothing after {@link #commit}. */

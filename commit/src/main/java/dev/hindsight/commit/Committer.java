@@ -16,6 +16,7 @@ import dev.hindsight.wire.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -65,7 +66,7 @@ public final class Committer {
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS);
+    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run);
   }
 
   /**
@@ -73,11 +74,17 @@ public final class Committer {
    * @param patienceMillis for how long failed steps are tried again
    * @param answerMillis how long a replica that is alive may take to stage it. Within that time the
    *     ledger, too, gets the patience, counted from its first failure
+   * @param splitter where the steps run that take longer for a larger write
    */
   CompletableFuture<Long> commit(
-      Write write, Consumer<SplitWrite> addition, long patienceMillis, long answerMillis) {
+      Write write,
+      Consumer<SplitWrite> addition,
+      long patienceMillis,
+      long answerMillis,
+      Executor splitter) {
     Attempt attempt =
-        new Attempt(write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis));
+        new Attempt(
+            write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis), splitter);
     long now = timers.nowMillis();
     Catalog known = ledger.latest();
     if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
@@ -87,11 +94,16 @@ public final class Committer {
     if (now - refreshedMillis >= REFRESH_MILLIS && refreshing.compareAndSet(false, true)) {
       snapshot().whenComplete((_, _) -> refreshing.set(false));
     }
-    attempt.begin(known, false);
+    splitter.execute(() -> attempt.begin(known, false));
     return attempt.result;
   }
 
-  private CompletableFuture<Catalog> snapshot() {
+  /** The last catalog that this process has seen. Only after a snapshot has been taken. */
+  Catalog known() {
+    return requireNonNull(ledger.latest());
+  }
+
+  CompletableFuture<Catalog> snapshot() {
     long asked = timers.nowMillis();
     return ledger
         .snapshot()
@@ -119,6 +131,7 @@ public final class Committer {
   private final class Attempt {
     final CompletableFuture<Long> result = new CompletableFuture<>();
     private final Write write;
+    private final Executor splitter;
     private final Consumer<SplitWrite> addition;
     private final long deadlineMillis;
     private final long answerMillis;
@@ -127,9 +140,15 @@ public final class Committer {
     private boolean admitted;
     private int rounds;
 
-    Attempt(Write write, Consumer<SplitWrite> addition, long patienceMillis, long answerMillis) {
+    Attempt(
+        Write write,
+        Consumer<SplitWrite> addition,
+        long patienceMillis,
+        long answerMillis,
+        Executor splitter) {
       this.answerMillis = answerMillis;
       this.write = write;
+      this.splitter = splitter;
       this.addition = addition;
       this.patienceMillis = patienceMillis;
       long now = timers.nowMillis();
@@ -157,7 +176,7 @@ public final class Committer {
           .whenComplete(
               (catalog, failure) -> {
                 if (failure == null) {
-                  begin(catalog, true);
+                  splitter.execute(() -> begin(catalog, true));
                 } else if (!offersAgain(failure, this::refresh)) {
                   giveUp(failure);
                 }
@@ -183,7 +202,7 @@ public final class Committer {
       }
       staging
           .start()
-          .thenApply(holders -> command(split, id, holders))
+          .thenApplyAsync(holders -> command(split, id, holders), splitter)
           .whenComplete(
               (command, failure) -> {
                 if (failure == null) {

@@ -61,6 +61,17 @@ final class Homes {
     return newGraphStore;
   }
 
+  /** Fails if a graph has got another home than the one, or none, that a load took it to have. */
+  static void requireAtMost(Catalog catalog, Term graph, int store) {
+    int home = catalog.home(graph);
+    if (home != NONE && home != store) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "graph %s got its home in store %s during the load; load again"
+              .formatted(graph, catalog.layout().store(home).name()));
+    }
+  }
+
   /** A store's own graph always has a home, so one without is a misspelt store. */
   private void requireUnreserved(Term graph) {
     if (graph.kind() == TermKind.IRI && graph.text().startsWith(Store.GRAPH_PREFIX)) {

@@ -3,9 +3,7 @@ package dev.hindsight.commit;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
@@ -16,17 +14,18 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.Change;
-import dev.hindsight.storage.LoadStatistics;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** A write as one batch per shard and a record for the ledger, under one catalog. */
 final class SplitWrite {
+  private static final int MOST_COUNTS_RESET = 2000;
+
   /** A shard, as placed in that catalog, and its batch. */
   record Part(Shard shard, Batch batch) {}
 
@@ -57,12 +56,18 @@ final class SplitWrite {
     homes.assigned().forEach(record::graph);
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
     long clearedStores = 0;
+    boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
     for (Term graph : cleared) {
       int store = homes.existing(graph);
       if (store == Homes.NONE) {
         homeless.add(graph);
       } else {
         clearedStores |= 1L << store;
+        if (listed) {
+          record.graph(graph, store);
+        } else {
+          record.vague(store);
+        }
         layout.shardsOf(store).forEach(shard -> draft(shard).cleared.add(graph));
       }
     }
@@ -75,7 +80,9 @@ final class SplitWrite {
         homeless.add(quad.graph());
       } else {
         Shard shard = layout.shardFor(store, quad.subject().hash());
-        record.delete(shard, quad.subject(), quad.predicate(), quad.object());
+        record
+            .delete(shard, quad.subject(), quad.predicate(), quad.object())
+            .graph(quad.graph(), store);
         draft(shard).deletes.add(quad);
       }
     }
@@ -92,12 +99,12 @@ final class SplitWrite {
     if (cleared.contains(layout.store(store).graph())
         && catalog.graphs().entrySet().stream()
             .allMatch(home -> home.getValue() != store || cleared.contains(home.getKey()))) {
-      for (Term predicate : catalog.summary().predicates()) {
-        long triples = catalog.counts(store, predicate).triples();
-        if (triples > 0) {
-          record.deleteMany(store, predicate, triples);
-        }
-      }
+      catalog.summary().predicates().stream()
+          .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
+          .filter(count -> count.getValue() > 0)
+          .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
+          .limit(MOST_COUNTS_RESET)
+          .forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
     }
   }
 
@@ -114,45 +121,15 @@ final class SplitWrite {
     (deleting ? draft.subtracted : draft.added).addAll(files);
   }
 
-  /** Describes to the ledger what a store's segments hold. */
-  void addStatistics(int store, boolean deleting, LoadStatistics statistics) {
-    if (deleting) {
-      statistics
-          .predicates()
-          .forEach((predicate, counts) -> record.deleteMany(store, predicate, counts.triples()));
-      return;
-    }
-    for (Term graph : statistics.graphs()) {
-      requireHome(graph, store);
-      record.graph(graph, store);
-    }
-    statistics
-        .predicates()
-        .forEach(
-            (predicate, counts) ->
-                record.load(
-                    store,
-                    predicate,
-                    namespaces(counts.subjects()),
-                    namespaces(counts.objects()),
-                    new Counts(
-                        counts.triples(), degrees(counts.subjects()), degrees(counts.objects()))));
+  /** Lets a load add to the record. */
+  void describe(BiConsumer<Catalog, CommitRecordBuilder> contents) {
+    contents.accept(catalog, record);
   }
 
   /** Notes a graph whose quads a bulk delete left out. */
   void requireHomeless(Term graph) {
-    requireHome(graph, Homes.NONE);
+    Homes.requireAtMost(catalog, graph, Homes.NONE);
     homeless.add(graph);
-  }
-
-  private void requireHome(Term graph, int store) {
-    int home = catalog.home(graph);
-    if (home != Homes.NONE && home != store) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT,
-          "graph %s got its home in store %s during the load; load again"
-              .formatted(graph, layout.store(home).name()));
-    }
   }
 
   /** Graphs from which nothing is removed because they have no home. The ledger checks that. */
@@ -178,19 +155,5 @@ final class SplitWrite {
   private Draft draft(Shard shard) {
     record.shard(shard.id());
     return drafts.computeIfAbsent(shard.id(), _ -> new Draft());
-  }
-
-  private static Namespaces namespaces(dev.hindsight.storage.Degrees degrees) {
-    Set<Integer> namespaces = degrees.namespaces();
-    return namespaces == null
-        ? Namespaces.ANY
-        : Namespaces.of(namespaces.stream().mapToInt(Integer::intValue).toArray());
-  }
-
-  private static dev.hindsight.catalog.Degrees degrees(dev.hindsight.storage.Degrees degrees) {
-    Map<Long, Long> heaviest = new HashMap<>();
-    degrees.heaviest().forEach(term -> heaviest.put(term.hash(), term.degree()));
-    return new dev.hindsight.catalog.Degrees(
-        degrees.distinct(), degrees.sumOfSquaredDegrees(), heaviest);
   }
 }

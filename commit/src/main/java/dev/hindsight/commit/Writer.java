@@ -38,7 +38,8 @@ public final class Writer implements AutoCloseable {
    * graph lives elsewhere, and {@code OVERLOADED} and {@code UNKNOWN_STORE} mean what they say.
    */
   public CompletableFuture<Long> write(Write write) {
-    if (write.deletes().size() + write.inserts().size() <= SMALL_QUADS
+    if (write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
+            <= SMALL_QUADS
         && write.quadBytes() <= SMALL_BYTES) {
       return committer.commit(write);
     }
@@ -67,7 +68,8 @@ public final class Writer implements AutoCloseable {
   public CompletableFuture<BulkLoad> beginLoad(Write rest) {
     return ledger
         .snapshot()
-        .thenApply(catalog -> new BulkLoad(workshop, committer, catalog, rest))
+        .thenApplyAsync(
+            catalog -> new BulkLoad(workshop, committer, catalog, rest), workshop.waiters())
         .exceptionally(
             failure -> {
               throw Committer.notApplied(failure);

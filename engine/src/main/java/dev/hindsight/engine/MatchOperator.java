@@ -38,7 +38,7 @@ final class MatchOperator implements Operator {
   @Override
   public boolean run(Run anyRun, Batch input, Sink sink) {
     ShardRun run = (ShardRun) anyRun;
-    ShardView.Cursor cursor = run.view().cursor();
+    ShardView.Cursor cursor = run.cursor();
     if (byObject) {
       cursor.preferObjectOrder();
     }
@@ -85,7 +85,7 @@ final class MatchOperator implements Operator {
   Operator counting(int slot) {
     return (anyRun, unit, sink) -> {
       ShardRun run = (ShardRun) anyRun;
-      ShardView.Cursor cursor = run.view().cursor();
+      ShardView.Cursor cursor = run.cursor();
       long count = run.seek(cursor, constants(run), plan.graph() != null) ? cursor.skipAll() : 0;
       return count == 0
           || sink.accept(unit.with(slot, new int[] {run.intern(Term.integer(count))}));

@@ -130,6 +130,13 @@ public abstract class ShardRun extends Run implements Terms {
   /** Hears of each pattern that is looked up. */
   protected abstract void probing(int subject, int predicate, int object);
 
+  /** A cursor that lets other work run, however many rows it must pass over to find a match. */
+  final ShardView.Cursor cursor() {
+    ShardView.Cursor cursor = view.cursor();
+    cursor.pauseWith(this::checkpoint);
+    return cursor;
+  }
+
   /** Positions a cursor, or returns false if nothing can match. */
   final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
     probes++;

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.core.Decoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +57,10 @@ final class CatalogCopy {
     for (byte[] bytes : news.after(current.version())) {
       Change change = Change.decode(new Decoder(bytes));
       current = current.apply(change);
+      // Listeners follow what a record lists, so one that does not list everything is a gap.
+      boolean vague = change instanceof CommitRecord record && record.isVague();
       for (CommitListener listener : listeners) {
-        tell(listener, change, current);
+        tell(listener, vague ? null : change, current);
       }
     }
     feed.learn(new News(current.version(), news.base(), news.changes()));

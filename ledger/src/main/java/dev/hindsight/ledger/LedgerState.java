@@ -29,9 +29,9 @@ public final class LedgerState {
   static final long RESTORE_GAP = 1_000_000_000;
 
   /** The whole catalog must fit in one message to a starting gateway. */
-  static final long MAX_CONTENT_BYTES = 40 << 20;
+  public static final long MAX_CONTENT_BYTES = 40 << 20;
 
-  static final int MAX_GRAPHS = 250_000;
+  public static final int MAX_GRAPHS = 250_000;
 
   static final int MAX_SETTINGS = 1024;
   static final int MAX_SETTING_CHARACTERS = 16_384;

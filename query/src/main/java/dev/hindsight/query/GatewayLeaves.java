@@ -37,7 +37,11 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
           int[] names =
               candidates(((QueryRun) run).query())
                   .distinct()
-                  .mapToInt(run.terms()::intern)
+                  .mapToInt(
+                      graph -> {
+                        run.passed(1);
+                        return run.terms().intern(graph);
+                      })
                   .toArray();
           return new Batch(unit.with(slot, names).columns(), names.length).pushTo(sink);
         },

@@ -23,6 +23,9 @@ final class LineReader {
   /** Room for the largest term, even if it is written wholly in two-character escapes. */
   private static final int MAX_LINE_BYTES = 4 * TermRules.MAX_TERM_BYTES;
 
+  /** Room for any quad that a cluster can hold, with a literal of six-character escapes. */
+  private static final int MAX_RESTORED_LINE_BYTES = 4 * MAX_LINE_BYTES;
+
   private static final class Block {
     byte[] bytes = new byte[BLOCK_BYTES];
     int length;
@@ -167,7 +170,7 @@ final class LineReader {
         block.length = end;
         return;
       }
-      if (length >= MAX_LINE_BYTES) {
+      if (length >= (document.keepsLabels() ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES)) {
         throw document.failure(ErrorCode.REQUEST_TOO_LARGE, nextLine, 0, TermRules.TOO_LARGE);
       }
       block.bytes = Arrays.copyOf(bytes, 2 * length);

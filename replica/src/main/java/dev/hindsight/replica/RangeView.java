@@ -53,10 +53,18 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
     private int[] ownSubjects = {};
     private int lastSubject = ANY;
     private boolean lastOwned;
+    private Runnable pause = () -> {};
+    private int examined;
 
     @Override
     public void preferObjectOrder() {
       all.preferObjectOrder();
+    }
+
+    @Override
+    public void pauseWith(Runnable pause) {
+      this.pause = pause;
+      all.pauseWith(pause);
     }
 
     @Override
@@ -85,6 +93,9 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
       for (int end = to; end == to && kept < to; ) {
         end = kept + all.next(keys, predicates, objects, graphs, kept, to);
         for (int row = kept; row < end; row++) {
+          if (++examined % SKIP_ROWS == 0) {
+            pause.run();
+          }
           if (owns(keys[row])) {
             move(keys, row, kept);
             move(predicates, row, kept);

@@ -65,6 +65,11 @@ public final class Degrees {
     return namespaces.size() > MAX_NAMESPACES ? null : namespaces;
   }
 
+  /** The same numbers and namespaces without any term, in a few dozen bytes. */
+  Degrees brief() {
+    return new Degrees(distinct, sumOfSquares, List.of(), List.of(), Set.copyOf(namespaces));
+  }
+
   Degrees plus(Degrees other) {
     List<TermDegree> sampled = sum(sample, other.sample, BY_RANK, SAMPLE_SIZE);
     List<TermDegree> heavy = sum(heaviest, other.heaviest, BY_WEIGHT, HEAVY_SIZE);
@@ -172,7 +177,7 @@ public final class Degrees {
           sumOfSquares,
           heaviest.stream().sorted(BY_WEIGHT).toList(),
           List.copyOf(sample),
-          namespaces);
+          Set.copyOf(namespaces));
     }
   }
 }

@@ -39,6 +39,11 @@ final class Delta {
 
   private final int[] previous;
 
+  /** By graph, its newest row; by entry, the row of its graph before it. For the writer alone. */
+  private final int[] newestInGraph;
+
+  private final int[] previousInGraph;
+
   /** Atomic, so that a reader who meets a new entry can follow it to the older ones. */
   private final AtomicIntegerArray heads;
 
@@ -57,6 +62,8 @@ final class Delta {
     terms = new byte[termCapacity() + 1][];
     termBuckets = new int[2 * TERMS_PER_ENTRY * buckets];
     clearedBy = new int[terms.length];
+    newestInGraph = new int[terms.length];
+    previousInGraph = new int[capacity + 1];
     entries = new int[4 * (capacity + 1)];
     overriddenBy = new int[capacity + 1];
     previous = new int[CHAINS * (capacity + 1)];
@@ -87,11 +94,12 @@ final class Delta {
     int id = intern(graph);
     size++;
     overriddenBy[size] = size;
-    for (int entry = 1; entry < size; entry++) {
-      if (entries[4 * entry + 3] >>> 1 == id && overriddenBy[entry] == 0) {
+    for (int entry = newestInGraph[id]; entry != 0; entry = previousInGraph[entry]) {
+      if (overriddenBy[entry] == 0) {
         overriddenBy[entry] = size;
       }
     }
+    newestInGraph[id] = 0;
     if (clearedBy[id] == 0) {
       clearedBy[id] = size;
     }
@@ -108,6 +116,8 @@ final class Delta {
     if (older != 0 && overriddenBy[older] == 0) {
       overriddenBy[older] = size;
     }
+    previousInGraph[size] = newestInGraph[graph];
+    newestInGraph[graph] = size;
     entries[4 * size] = subject;
     entries[4 * size + 1] = predicate;
     entries[4 * size + 2] = object;
@@ -306,6 +316,7 @@ final class Delta {
       }
 
       private void step() {
+        pace();
         entry = chain == EVERY_ENTRY ? entry - 1 : previous[CHAINS * entry + chain];
       }
     }

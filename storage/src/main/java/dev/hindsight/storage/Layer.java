@@ -38,6 +38,19 @@ interface Layer {
 
   /** A reusable cursor on a layer's rows, in its own ordinals. */
   abstract class Rows {
+    private static final int STEPS_BETWEEN_PAUSES = 256;
+
+    Runnable pause = () -> {};
+    private int steps;
+
+    /** Counts one row or predicate that is examined. */
+    final void pace() {
+      if (++steps == STEPS_BETWEEN_PAUSES) {
+        steps = 0;
+        pause.run();
+      }
+    }
+
     int subject;
     int predicate;
     int object;

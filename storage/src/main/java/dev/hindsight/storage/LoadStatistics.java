@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Term;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,10 +14,28 @@ public record LoadStatistics(
 
   /** One predicate. A triple that went into two segments counts twice. */
   public record PredicateStatistics(long triples, Degrees subjects, Degrees objects) {
+    private PredicateStatistics brief() {
+      return new PredicateStatistics(triples, subjects.brief(), objects.brief());
+    }
+
     PredicateStatistics plus(PredicateStatistics other) {
       return new PredicateStatistics(
           triples + other.triples, subjects.plus(other.subjects), objects.plus(other.objects));
     }
+  }
+
+  /** Keeps single terms only for the largest predicates, since they take up to 70 KB for each. */
+  public LoadStatistics detailing(int mostPredicates) {
+    if (predicates.size() <= mostPredicates) {
+      return this;
+    }
+    Map<Term, PredicateStatistics> all = new HashMap<>(predicates);
+    predicates.entrySet().stream()
+        .filter(entry -> !entry.getValue().subjects.heaviest().isEmpty())
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().triples))
+        .skip(mostPredicates)
+        .forEach(entry -> all.put(entry.getKey(), entry.getValue().brief()));
+    return new LoadStatistics(quads, graphs, all);
   }
 
   public LoadStatistics plus(LoadStatistics other) {

@@ -51,6 +51,7 @@ final class SegmentRows extends Layer.Rows {
     if (!hasRow()) {
       return false;
     }
+    pace();
     int value = index.values.get(row);
     int tag = index.tag(row++);
     subject = backward ? value : key;
@@ -141,6 +142,7 @@ final class SegmentRows extends Layer.Rows {
   }
 
   private void enter(Adjacency.Part part) {
+    pace();
     predicate = part.predicate();
     if (wantedKey == 0) {
       nextKey = part.firstKey();

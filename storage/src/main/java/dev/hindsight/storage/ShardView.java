@@ -45,9 +45,15 @@ public interface ShardView extends AutoCloseable {
     void preferObjectOrder();
 
     /**
+     * Runs a task after every few hundred rows or predicates that the cursor examines, matching or
+     * not. The task may suspend the thread, or throw. Call it before any seek.
+     */
+    default void pauseWith(Runnable pause) {}
+
+    /**
      * Starts on the distinct triples that match in any of some graphs.
      *
-     * @param graphs null for every graph
+     * @param graphs ascending, or null for every graph
      */
     void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs);
 

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class StackCursor implements ShardView.Cursor {
   private boolean copying;
   private boolean distinct;
   private boolean byObject;
+  private Runnable pause = () -> {};
   private int @Nullable [] graphs;
   private int wantedSubject;
   private int wantedPredicate;
@@ -60,6 +62,11 @@ final class StackCursor implements ShardView.Cursor {
   @Override
   public void preferObjectOrder() {
     byObject = true;
+  }
+
+  @Override
+  public void pauseWith(Runnable pause) {
+    this.pause = pause;
   }
 
   @Override
@@ -116,6 +123,7 @@ final class StackCursor implements ShardView.Cursor {
     if (rows == null) {
       rows = stack.layers[level].rows();
       cursors[index] = rows;
+      rows.pause = pause;
       if (rows instanceof SegmentRows sorted) {
         sorted.scansBackward = byObject;
       }
@@ -168,11 +176,8 @@ final class StackCursor implements ShardView.Cursor {
 
   /** Whether a layer's rows in a graph are wanted, and not cleared. */
   private boolean counts(int level, int graph) {
-    boolean wanted = graphs == null;
-    for (int i = 0; graphs != null && i < graphs.length && !wanted; i++) {
-      wanted = graphs[i] == graph;
-    }
-    return wanted && !stack.clears(level + 1, active.length, graph);
+    return (graphs == null || Arrays.binarySearch(graphs, graph) >= 0)
+        && !stack.clears(level + 1, active.length, graph);
   }
 
   @Override
@@ -370,6 +375,7 @@ final class StackCursor implements ShardView.Cursor {
     int level = active[position];
     long hidden = 0;
     for (Triple triple : mentioned) {
+      rows(level, true).pace();
       Layer.Rows rows = seekLevel(level, true, triple.subject, triple.predicate, triple.object);
       while (rows != null && rows.advance()) {
         int held = stack.links[level].id(rows.graph);

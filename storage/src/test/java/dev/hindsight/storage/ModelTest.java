@@ -182,7 +182,9 @@ class ModelTest {
             .mapToInt(it -> it == null ? 0 : Quads.find(view, it))
             .toArray();
     int[] graphIds =
-        graphs == null ? null : graphs.stream().mapToInt(it -> Quads.find(view, it)).toArray();
+        graphs == null
+            ? null
+            : graphs.stream().mapToInt(it -> Quads.find(view, it)).sorted().toArray();
     Runnable seek =
         triples
             ? () -> cursor.seekTriples(ids[0], ids[1], ids[2], graphIds)

@@ -53,6 +53,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.cluster = cluster;
     this.self = self;
     this.loops = Loops.create("loop", loopCount);
+    loops.forEach(loop -> loop.execute(LoopWatch::watchOwnLoop));
     this.sockets = new Sockets(credentials);
     this.services = new Services(self);
     for (EventExecutor loop : loops) {
