@@ -17,6 +17,7 @@ import jakarta.json.Json;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonObject;
 import jakarta.json.JsonString;
+import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
 import jakarta.json.stream.JsonParser;
 import jakarta.json.stream.JsonParsingException;
@@ -49,8 +50,9 @@ final class JsonLdParser implements RdfQuadConsumer {
     options =
         new JsonLdOptions(
             (address, _) -> {
-              try (InputStream context = contexts.apply(address)) {
-                return JsonDocument.of(context);
+              try (InputStream context =
+                  contexts.apply(URI.create(IriMasks.unmask(address.toString())))) {
+                return masked(context);
               } catch (IOException unreadable) {
                 throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
               }
@@ -58,22 +60,14 @@ final class JsonLdParser implements RdfQuadConsumer {
     // Otherwise a statement with a bad IRI would be dropped.
     options.setUriValidation(UriValidationPolicy.None);
     if (document.base() != null) {
-      options.setBase(URI.create(document.base()));
+      options.setBase(URI.create(IriMasks.mask(document.base())));
     }
   }
 
   void parse(byte[] text) {
     checkJson(text);
     try {
-      JsonDocument json = JsonDocument.of(new ByteArrayInputStream(text));
-      JsonArray expanded = JsonLd.expand(json).options(options).get();
-      if (expanded.isEmpty()) {
-        // Plain JSON expands to nothing, so a PUT of it would empty its graph.
-        JsonLd.expand(json)
-            .options(options)
-            .undefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail)
-            .get();
-      }
+      JsonArray expanded = IriMasks.unmask(expand(text)).asJsonArray();
       checkLanguages(expanded);
       ToRdfProcessor.toRdf(this, expanded, options);
     } catch (JsonLdError problem) {
@@ -81,8 +75,26 @@ final class JsonLdParser implements RdfQuadConsumer {
           0,
           problem.getCode() == JsonLdErrorCode.UNDEFINED_TERM
               ? "it holds no statement, since no @context defines its keys"
-              : String.valueOf(problem.getMessage()));
+              : IriMasks.unmask(String.valueOf(problem.getMessage())));
     }
+  }
+
+  private JsonArray expand(byte[] text) throws JsonLdError {
+    JsonDocument json = masked(new ByteArrayInputStream(text));
+    JsonArray expanded = JsonLd.expand(json).options(options).get();
+    if (expanded.isEmpty()) {
+      // Plain JSON expands to nothing, so a PUT of it would empty its graph.
+      JsonLd.expand(json)
+          .options(options)
+          .undefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail)
+          .get();
+    }
+    return expanded;
+  }
+
+  private static JsonDocument masked(InputStream text) throws JsonLdError {
+    JsonValue json = JsonDocument.of(text).getJsonContent().orElseThrow();
+    return JsonDocument.of((JsonStructure) IriMasks.mask(json));
   }
 
   /** The library reads only the first value, and of two members with one name, only the last. */

@@ -345,4 +345,68 @@ class RdfReaderTest {
             .getMessage()
             .contains("unpack"));
   }
+
+  private static Object outcome(String text, Syntax syntax, String base) {
+    try {
+      return read(text.getBytes(UTF_8), new Document("drugs", syntax, base, null));
+    } catch (HindsightException refusal) {
+      return refusal.code();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "folic acid",
+        " x",
+        "a|b",
+        "a{b}",
+        "x%2Fy",
+        "%C3%A9",
+        "?q=%26#%23",
+        "../a%20b",
+        "é",
+        "a\u00a0b",
+        "~0041",
+        "@alice",
+        "#x",
+        "",
+        "//other/%2F",
+        "http://o/a b",
+        "http://o/%2F"
+      })
+  void jsonLdResolvesAReferenceAsTurtleDoes(String reference) {
+    String base = "http://lab.example/a%2Fb/c";
+    String turtle = "<%1$s> a <%1$s> ; <urn:p> <%1$s> , '%1$s'^^<%1$s> .".formatted(reference);
+    String json =
+        """
+        {"@context": {%2$s "p": {"@id": "urn:p", "@type": "@id"}},
+         "@id": "%1$s", "@type": "%1$s", "p": ["%1$s", {"@value": "%1$s", "@type": "%1$s"}]}
+        """;
+    Object expected = outcome(turtle, Syntax.TURTLE, base);
+    assertEquals(expected, outcome(json.formatted(reference, ""), Syntax.JSON_LD, base));
+    String inContext = "\"@base\": \"" + base + "\",";
+    assertEquals(expected, outcome(json.formatted(reference, inContext), Syntax.JSON_LD, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"100%", "a[1]", "a#b#c", ":x"})
+  void noJsonLdReferenceBecomesTheBase(String reference) {
+    String base = "http://lab.example/";
+    assertEquals(
+        List.of(List.of(Term.iri(base + reference), Term.iri("urn:p"), Term.string("x"))),
+        outcome("{\"@id\": \"" + reference + "\", \"urn:p\": \"x\"}", Syntax.JSON_LD, base));
+  }
+
+  @Test
+  void jsonLdLiteralsKeepTheirText() {
+    String json =
+        """
+        {"@id": "urn:a", "urn:p": "5% ~0020 $1 \\\\ [a]",
+         "urn:q": {"@type": "@json", "@value": {"a b": "\\"", "a!": 1}}}
+        """;
+    assertEquals(
+        List.of("5% ~0020 $1 \\ [a]", "{\"a b\":\"\\\"\",\"a!\":1}"),
+        read(json, Syntax.JSON_LD).stream().map(quad -> quad.get(2).text()).toList());
+  }
 }
