@@ -56,6 +56,8 @@ run_hindsight() {
     demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" ;;
     *) tuning="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m" ;;
   esac
+  # Only their owner may read the data and the logs of nodes.
+  case ${1:-} in node | cluster | demo) umask 077 ;; esac
   if [[ ${HINDSIGHT_JAVA_OPTIONS:-} == *-XX:+Use*GC* ]]; then
     tuning=${tuning/-XX:+UseZGC/}
     tuning=${tuning/-XX:+UseSerialGC/}

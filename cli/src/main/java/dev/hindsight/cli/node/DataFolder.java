@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ final class DataFolder implements AutoCloseable {
   static DataFolder claim(Path root, String cluster, String node, boolean takeOver)
       throws IOException {
     Files.createDirectories(root);
+    // Whoever can read the files needs no token.
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     FileChannel channel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {

@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,5 +49,12 @@ class DataFolderTest {
     Files.writeString(label, Files.readString(label).replace("one", "onf"));
     DataFolder.claim(root, "c", "one", true).close();
     assertTrue(Files.exists(data));
+  }
+
+  @Test
+  void onlyItsOwnerCanEnterAFolderEvenIfOthersOnceCould() throws IOException {
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+    fill();
+    assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(root)));
   }
 }
