@@ -11,8 +11,12 @@ WHERE {
 }
 LIMIT 20`;
 
+const DOUBLE_CLICK_MILLIS = 1000;
+
 let editor;
 let running;
+/** The last update: its text and key, when it was last asked for or ended, and how far it got. */
+let lastUpdate;
 
 /** Only YASGUI's editor is used. Every setting that would have it call an address is replaced. */
 function createEditor() {
@@ -26,7 +30,7 @@ function createEditor() {
     consumeShareLink: null,
     showQueryButton: false,
     editorHeight: "200px",
-    extraKeys: { "Ctrl-Enter": () => start(run), "Cmd-Enter": () => start(run) },
+    extraKeys: { "Ctrl-Enter": run, "Cmd-Enter": run },
   });
   created.on("change", () => sessionStorage.setItem("query", created.getValue()));
   return created;
@@ -37,12 +41,36 @@ const request = () => ({
   planner: byId("baseline").checked ? "baseline" : "learned",
 });
 
-async function run(signal) {
+function run() {
   if (editor.getQueryMode() !== "update") {
-    return results(request(), editor.getPrefixesFromQuery(), signal);
+    start((signal) => results(request(), editor.getPrefixesFromQuery(), signal));
+    return;
   }
-  const response = await call("update", { ...form({ update: editor.getValue() }), signal });
-  return card(`Committed as version ${response.headers.get("Hindsight-Version")}.`);
+  const text = editor.getValue();
+  const same = lastUpdate?.text === text ? lastUpdate : undefined;
+  const now = performance.now();
+  if (same && (same.state === "sent" || now - same.asked < DOUBLE_CLICK_MILLIS)) {
+    same.asked = now;
+    return;
+  }
+  // One that failed or was stopped may have been applied, so it is sent again with its key.
+  const key = same?.state === "failed" ? same.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const own = (lastUpdate = { text, key, asked: now, state: "sent" });
+  start((signal) => update(own, signal));
+}
+
+async function update(own, signal) {
+  try {
+    const headers = { "Idempotency-Key": own.key };
+    const response = await call("update", { ...form({ update: own.text }), headers, signal });
+    own.state = "committed";
+    return card(`Committed as version ${response.headers.get("Hindsight-Version")}.`);
+  } catch (failure) {
+    own.state = "failed";
+    throw failure;
+  } finally {
+    own.asked = performance.now();
+  }
 }
 
 const explain = (analyze) => async (signal) =>
@@ -64,7 +92,7 @@ async function start(work) {
   }
 }
 
-byId("run").addEventListener("click", () => start(run));
+byId("run").addEventListener("click", run);
 byId("explain").addEventListener("click", () => start(explain(false)));
 byId("analyze").addEventListener("click", () => start(explain(true)));
 byId("stop").addEventListener("click", () => running.abort());

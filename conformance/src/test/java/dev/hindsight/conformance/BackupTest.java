@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.config.Json;
+import dev.hindsight.faults.load.OldProxy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,12 @@ class BackupTest {
           Files.writeString(folder.resolve("list.ttl"), "[] <urn:list> (1) ."));
       succeeds("update", url, "INSERT { ?x <urn:made> 1 } WHERE { BIND(BNODE('a b') AS ?x) }");
       homes = homes(url);
-      succeeds("backup", url, backup);
+      try (OldProxy proxy = new OldProxy(old.gateway())) {
+        failsWith("the export is incomplete", "export", "--url=" + proxy.url());
+      }
+      try (OldProxy proxy = new OldProxy(old.gateway())) {
+        succeeds("backup", "--url=" + proxy.url(), backup);
+      }
       saved = quads(url);
       failsWith("not empty", "restore", url, backup);
       failsWith("not empty", "backup", url, backup);
@@ -83,6 +89,14 @@ class BackupTest {
       assertEquals("true\n", succeeds("query", url, "ASK { ?x <urn:p> 007; <urn:q> 1 }"));
       assertEquals(3, homes.getLast().size());
       assertEquals(homes, homes(url));
+
+      succeeds("update", url, "DROP ALL");
+      succeeds("restore", url, Path.of("src/test/old-backups/format-1"));
+      assertEquals(
+          List.of(
+              "<urn:s> <urn:dose> \"2.50\"^^<http://www.w3.org/2001/XMLSchema#decimal> <urn:kept> .",
+              "<urn:s> <urn:name> \"Äb\\n# c\"@de <urn:store:a> ."),
+          quads(url));
     }
   }
 }

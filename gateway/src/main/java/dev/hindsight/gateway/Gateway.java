@@ -113,7 +113,7 @@ public final class Gateway implements AutoCloseable {
               address,
               network.loops(),
               tls,
-              new Router(backend, learner, origins, readiness, metrics));
+              new Router(backend, learner, origins, readiness, metrics, settings.graphBase()));
     } catch (HindsightException cannotListen) {
       stopParts();
       throw cannotListen;

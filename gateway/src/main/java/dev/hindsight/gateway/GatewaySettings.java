@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port 0 for any free one
  * @param scratch a folder for the files of bulk loads in progress
+ * @param graphBase comes before a path such as {@code /data/drugs/1} in the name of its graph. All
+ *     gateways have the same.
  * @param rootTokenHash {@link #hashToken} of the token that may do everything. With null, requests
  *     need no token, and the gateway listens on loopback only.
  * @param allowedOrigins other sites whose pages may call, such as {@code https://lab.example}
@@ -19,17 +21,13 @@ public record GatewaySettings(
     String host,
     int port,
     Path scratch,
+    String graphBase,
     @Nullable String rootTokenHash,
     @Nullable Tls tls,
     List<String> allowedOrigins,
     List<String> allowedAddresses) {
   /** PEM files for HTTPS: a certificate chain and its PKCS #8 key. */
   public record Tls(Path certificate, Path key) {}
-
-  /** Loopback, with no token and nothing allowed. */
-  public static GatewaySettings local(int port, Path scratch) {
-    return new GatewaySettings("127.0.0.1", port, scratch, null, null, List.of(), List.of());
-  }
 
   public static String newToken() {
     return Secrets.create();

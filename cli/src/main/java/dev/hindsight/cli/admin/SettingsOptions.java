@@ -24,6 +24,12 @@ final class SettingsOptions {
   @Nullable List<String> addresses;
 
   @Option(
+      names = "--graph-base",
+      paramLabel = "URL",
+      description = "Names the graph at /data/PATH URL/data/PATH. Default: the first gateway's.")
+  @Nullable String graphBase;
+
+  @Option(
       names = "--loops",
       paramLabel = "ROLE=N",
       description = "Event loops in each process of a role. Repeatable.")
@@ -46,6 +52,7 @@ final class SettingsOptions {
     return new Settings(
         origins == null ? former.allowedOrigins() : nonEmpty(origins),
         addresses == null ? former.allowedAddresses() : nonEmpty(addresses),
+        graphBase == null ? former.graphBase() : graphBase,
         loops == null ? former.loops() : loops,
         javaOptions == null ? former.javaOptions() : options);
   }

@@ -8,7 +8,6 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -75,8 +74,8 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private static Backup save(GatewayClient client, Path data) throws IOException {
-    HttpResponse<InputStream> response = ExportCommand.export(client);
-    try (InputStream body = response.body();
+    Export body = new Export(client);
+    try (body;
         Progress progress = new Progress();
         OutputStream out =
             new GZIPOutputStream(Files.newOutputStream(data), BUFFER_BYTES) {
@@ -90,9 +89,8 @@ public final class BackupCommand implements Callable<Integer> {
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
     }
-    long version = response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
     // A graph never changes its home, so a later list covers every graph in the data.
-    return new Backup(Backup.FORMAT, version, Files.size(data), Backup.graphsOf(client));
+    return new Backup(Backup.FORMAT, body.version(), Files.size(data), Backup.graphsOf(client));
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */

@@ -2,7 +2,6 @@ package dev.hindsight.cli.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpResponse;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,13 +14,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GatewayClient client = gateway.connect();
-        InputStream body = export(client).body()) {
+        InputStream body = new Export(client)) {
       QueryCommand.copy(body);
     }
     return 0;
-  }
-
-  static HttpResponse<InputStream> export(GatewayClient client) throws IOException {
-    return client.send(client.request("/data", "all", "").header("Accept", "application/n-quads"));
   }
 }

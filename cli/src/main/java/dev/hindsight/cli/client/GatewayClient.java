@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,12 @@ public final class GatewayClient implements AutoCloseable {
       try (InputStream body = response.body()) {
         throw problem(response.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
       }
+    }
+    if (Stream.of("Content-Length", "Transfer-Encoding")
+        .allMatch(name -> response.headers().firstValue(name).isEmpty())) {
+      response.body().close();
+      throw new IOException(
+          base + " answers with neither a length nor chunks, so a part would pass for the whole");
     }
     return response;
   }

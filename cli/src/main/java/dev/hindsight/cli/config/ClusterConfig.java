@@ -70,6 +70,19 @@ public record ClusterConfig(
     TextFiles.writePrivate(file, Json.pretty(this) + "\n");
   }
 
+  /** Settles the graph base before gateways change, unless it has been set. */
+  public ClusterConfig keepingGraphBaseOf(ClusterConfig former) {
+    return settings.graphBase() == null
+        ? withSettings(settings.withGraphBase(former.graphBase()))
+        : this;
+  }
+
+  /** As set, or else the first gateway's address. */
+  public String graphBase() {
+    return Objects.requireNonNullElseGet(
+        settings.graphBase(), () -> gateways().getFirst().toString());
+  }
+
   public NodeConfig node(String name) {
     return nodes.stream()
         .filter(node -> node.name().equals(name))

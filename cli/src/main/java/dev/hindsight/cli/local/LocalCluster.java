@@ -124,8 +124,9 @@ public final class LocalCluster {
 
   /** Nodes read the configuration when they start. */
   public void reconfigure(ClusterConfig changed) throws IOException {
-    changed.write(folder.resolve(ClusterConfig.FILE_NAME));
-    config = changed;
+    ClusterConfig next = changed.keepingGraphBaseOf(config);
+    next.write(folder.resolve(ClusterConfig.FILE_NAME));
+    config = next;
   }
 
   /** The prefix with the first number that no node has, or has left a folder under. */

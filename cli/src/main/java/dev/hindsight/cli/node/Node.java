@@ -184,6 +184,7 @@ public final class Node {
             http.host(),
             http.port(),
             folder,
+            config.graphBase(),
             config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
             config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
             config.settings().allowedOrigins(),

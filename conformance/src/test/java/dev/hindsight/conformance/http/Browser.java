@@ -14,10 +14,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.remote.RemoteWebDriver;
 
@@ -107,8 +109,14 @@ final class Browser implements AutoCloseable {
         });
   }
 
+  /** The keys go to the focus, since the driver refuses them to the editor's hidden field. */
   void type(String selector, CharSequence... keys) {
-    driver.findElement(By.cssSelector(selector)).sendKeys(keys);
+    script("document.querySelector(arguments[0]).focus()", selector);
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  void pressWithControl(Keys key) {
+    new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
   }
 
   void confirm() {

@@ -88,10 +88,33 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void aDoubleClickRunsAnUpdateOnce() {
+    write("INSERT DATA { [] <urn:p> 1 }");
+    // The second click comes after the first has committed.
+    browser.script(
+        """
+        const run = document.getElementById('run');
+        new MutationObserver((_, watch) => {
+          if (document.getElementById('outcome').textContent.includes('Committed')) {
+            watch.disconnect();
+            run.click();
+            document.title = 'clicked';
+          }
+        }).observe(document.getElementById('outcome'), {childList: true});
+        run.click();
+        run.click();
+        """);
+    SmallCluster.await(() -> browser.script("return document.title").equals("clicked"));
+    browser.awaitText("#outcome", "Committed as version");
+    assertEquals(1, client.quads().size());
+  }
+
+  @Test
   void aLongAnswerSaysThatItIsCutAndDownloadsWhole() throws IOException {
     load("a", numbered(3000));
     write("SELECT * { ?s ?p ?o }");
-    browser.type(".CodeMirror textarea", Keys.chord(Keys.CONTROL, Keys.ENTER));
+    browser.type(".CodeMirror textarea", " ");
+    browser.pressWithControl(Keys.ENTER);
     browser.awaitText("#outcome", "The first 1,000 rows");
     assertEquals(1000, browser.texts("tbody tr").size());
     browser.click("JSON");
@@ -102,12 +125,14 @@ class ConsoleTest extends OnSmallCluster {
   void completionAsksNoOtherSite() {
     write("");
     browser.type(".CodeMirror textarea", "PREFIX sk");
-    browser.type(".CodeMirror textarea", Keys.chord(Keys.CONTROL, Keys.SPACE));
+    browser.pressWithControl(Keys.SPACE);
     browser.awaitText("body", "skos/core#");
 
     write("");
-    browser.type(".CodeMirror textarea", "ASK { ?s label", Keys.chord(Keys.CONTROL, Keys.SPACE));
-    browser.type(".CodeMirror textarea", " ?o ; a Person", Keys.chord(Keys.CONTROL, Keys.SPACE));
+    browser.type(".CodeMirror textarea", "ASK { ?s label");
+    browser.pressWithControl(Keys.SPACE);
+    browser.type(".CodeMirror textarea", " ?o ; a Person");
+    browser.pressWithControl(Keys.SPACE);
   }
 
   @Test

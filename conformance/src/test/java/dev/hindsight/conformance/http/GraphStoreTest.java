@@ -3,8 +3,10 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.gateway.http.Exchange;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,7 @@ class GraphStoreTest extends OnSmallCluster {
   @Test
   void putMakesAGraphAndThenReplacesIt() {
     assertEquals(201, client.send("PUT", GRAPH, TURTLE, FIRST).status());
-    assertHolds("/data?graph=" + client.url() + GRAPH, FIRST);
+    assertHolds("/data?graph=" + SmallCluster.GRAPH_BASE + GRAPH, FIRST);
     assertEquals(200, client.send("PUT", GRAPH, TURTLE, SECOND).status());
     assertHolds(GRAPH, SECOND);
   }
@@ -36,6 +38,77 @@ class GraphStoreTest extends OnSmallCluster {
       assertEquals("400 UNSUPPORTED", odd.send("DELETE", GRAPH).problem());
     }
     assertHolds(GRAPH, FIRST);
+  }
+
+  @Test
+  void aPathIsOneGraphUnderEveryHost() {
+    Client renamed = new Client(client.url().replace("127.0.0.1", "localhost"), List.of());
+    assertEquals(201, client.send("PUT", GRAPH, TURTLE, "<> <urn:p> 1 .").status());
+    assertEquals(200, renamed.send("PUT", GRAPH, TURTLE, "<> <urn:p> 2 .").status());
+    String name = SmallCluster.GRAPH_BASE + GRAPH;
+    assertEquals(List.of(name + ",p,2," + name), client.quads());
+  }
+
+  @Test
+  void aGraphThatIsNamedAfterTheHostIsStillFoundByItsPath() {
+    String byName = "/data?graph=" + client.url() + GRAPH;
+    client.send("PUT", byName, TURTLE, FIRST).ok();
+    assertEquals(200, client.send("PUT", GRAPH, TURTLE, SECOND).status());
+    assertHolds(byName, SECOND);
+  }
+
+  @Test
+  void putRefusesABodyThatIsNotThatOneGraph() {
+    String target = "/data?store=a";
+    client.send("PUT", target, TURTLE, FIRST).ok();
+    String page = "<html>\n<body>Bad Gateway</body>\n</html>\n";
+    for (Client.Reply reply :
+        List.of(
+            client.send("PUT", target, "application/n-quads", "<urn:s> <urn:p> <urn:o> <urn:g> ."),
+            client.send("PUT", target, "application/trig", "<urn:g> { <urn:s> <urn:p> 1 }"),
+            client.send(
+                "PUT",
+                target,
+                "application/ld+json",
+                "{\"@id\": \"urn:g\", \"@graph\": {\"@id\": \"urn:s\", \"urn:p\": 1}}"),
+            client.send("PUT", target + "&skip-bad=true", "application/n-triples", page),
+            client.send("POST", "/load?skip-bad=true", "application/n-quads", page),
+            client.send("PUT", target, "application/rdf+xml", page),
+            client.send(
+                "PUT", target + "&base=http://x/", "application/xml", "<Error><Code/></Error>"),
+            client.send("PUT", target, "application/json", "{\"error\": \"no\"}"),
+            client.send("PUT", target, "multipart/form-data; boundary=cut", "--cut--\r\n"))) {
+      assertEquals(400, reply.status(), reply.body());
+    }
+    assertHolds(target, FIRST);
+    client.send("PUT", target, "application/trig", "<urn:store:a> {" + SECOND + "}").ok();
+    assertHolds(target, SECOND);
+  }
+
+  @Test
+  void aWriteRefusesByNameWhatItWouldNotHeed() {
+    client.send("PUT", GRAPH, TURTLE, FIRST).ok();
+    String update = "INSERT DATA { <urn:s> <urn:p> 1 }";
+    String type = "application/sparql-update";
+    Map.of(
+            "'append'", client.send("POST", "/load?append=false", TURTLE, SECOND),
+            "'Store'", client.send("POST", "/data?Store=b", TURTLE, SECOND),
+            "'delete'", client.send("PUT", GRAPH + "?delete=true", TURTLE, ""),
+            "'dry-run'", client.send("DELETE", GRAPH + "?dry-run"),
+            "'graph'", client.send("POST", "/update?graph=urn:g", type, update),
+            "default-graph-uri",
+                client.send("POST", "/update?default-graph-uri=urn:g", type, update),
+            "'stor'", client.send("POST", "/sparql", Exchange.FORM, "stor=b&update=CLEAR+ALL"),
+            "If-Match", client.with("If-Match", "*").update(update),
+            "'read'", client.send("POST", "/tokens?read=a", "application/json", "{}"))
+        .forEach(
+            (name, reply) -> {
+              assertEquals(400, reply.status(), name);
+              assertTrue(reply.body().contains(name), reply.body());
+            });
+    assertEquals(2, client.quads().size());
+    client.send("POST", "/update?&format=json&default-graph-uri=", type, update).ok();
+    client.get("/sparql?query=ASK%7B%7D&client=any").ok();
   }
 
   @Test

@@ -24,6 +24,8 @@ import java.util.function.BooleanSupplier;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
+  static final String GRAPH_BASE = "http://graphs.example";
+
   private static final List<String> HUB = List.of("hub");
 
   final LocalNetworks networks = new LocalNetworks();
@@ -69,7 +71,8 @@ final class SmallCluster implements AutoCloseable {
     NettyNetwork network = networks.start(name, 2);
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
     GatewaySettings settings =
-        new GatewaySettings("127.0.0.1", 0, folder.resolve(name), hash, null, origins, addresses);
+        new GatewaySettings(
+            "127.0.0.1", 0, folder.resolve(name), GRAPH_BASE, hash, null, origins, addresses);
     Gateway gateway =
         keep(
             Gateway.start(

@@ -12,6 +12,7 @@ import dev.hindsight.faults.model.Dump;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +24,10 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPInputStream;
 
-/** Takes one backup after another, on a thread of its own, and restores the last that succeeded. */
+/**
+ * Takes one backup after another, on a thread of its own, and restores the last that succeeded.
+ * Half of them go through an {@link OldProxy}.
+ */
 public final class Backups implements AutoCloseable {
   private static final long PAUSE_SECONDS = 12;
 
@@ -50,7 +54,15 @@ public final class Backups implements AutoCloseable {
     List<Integer> gateways = workload.gateways().inUse();
     while (!stopped.await(PAUSE_SECONDS, TimeUnit.SECONDS)) {
       Path next = folder.resolve("next");
-      taken.add(take(gateways.get(taken.size() % gateways.size()), next));
+      int gateway = gateways.get(taken.size() % gateways.size());
+      URI address = workload.gateways().address(gateway);
+      if (taken.size() / gateways.size() % 2 == 0) {
+        try (OldProxy proxy = new OldProxy(address)) {
+          taken.add(take(gateway, proxy.url(), next));
+        }
+      } else {
+        taken.add(take(gateway, address.toString(), next));
+      }
       if (taken.getLast().exchange().succeeded()) {
         Programs.run("rm", "-rf", folder.resolve("last"));
         Files.move(next, folder.resolve("last"));
@@ -60,10 +72,10 @@ public final class Backups implements AutoCloseable {
     return true;
   }
 
-  private Backup take(int gateway, Path target) throws InterruptedException {
+  private Backup take(int gateway, String url, Path target) throws InterruptedException {
     long start = clock.micros();
     try {
-      Programs.hindsight("backup", "--url", workload.gateways().address(gateway), target);
+      Programs.hindsight("backup", "--url", url, target);
       long end = clock.micros();
       long version =
           new ObjectMapper()

@@ -4,7 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes of all the request texts that are held in memory at once. */
+/** Bounds the bytes of all the bodies of one kind that are held in memory at once. */
 final class BodyBudget {
   /** Texts this short are bounded by the number of connections, and never refused. */
   static final int FREE_BYTES = 16 << 10;

@@ -319,6 +319,7 @@ public final class Exchange {
       return;
     }
     failed = failure.code();
+    response.discardUnsent();
     if (response.isCommitted() || !connection.channel.isActive()) {
       response.abort();
       return;

@@ -7,6 +7,7 @@ import dev.hindsight.core.HindsightException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,18 @@ public final class Parameters {
       }
     }
     return values;
+  }
+
+  /** Refuses any parameter but these. */
+  public void allow(Collection<String> names) {
+    for (int at = 0; at < namesAndValues.size(); at += 2) {
+      String name = namesAndValues.get(at);
+      if (!names.contains(name) && !(name.isEmpty() && namesAndValues.get(at + 1).isEmpty())) {
+        throw bad(
+            "this request has no parameter '%.100s'; it takes %s"
+                .formatted(name, String.join(", ", names)));
+      }
+    }
   }
 
   /** Whether a parameter has the second of its two values. The first is its default. */

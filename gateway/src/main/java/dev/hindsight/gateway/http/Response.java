@@ -19,10 +19,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ public final class Response {
 
   private enum State {
     UNSENT,
+    HOLDING,
     STREAMING,
     ENDED
   }
@@ -47,6 +50,7 @@ public final class Response {
 
   private boolean continued;
   private @Nullable Gzip gzip;
+  private @Nullable HeldAnswer held;
 
   Response(Connection connection, HttpRequest request) {
     this.connection = connection;
@@ -59,7 +63,7 @@ public final class Response {
     return this;
   }
 
-  /** Whether anything has been sent. */
+  /** Whether a part has been given, which only a failure can take back. */
   public boolean isCommitted() {
     return state != State.UNSENT;
   }
@@ -79,31 +83,72 @@ public final class Response {
   /** Sends a part of a successful response, and waits while too much is unsent. */
   public void part(byte[] bytes, int length) {
     if (state == State.UNSENT) {
+      prepare(200, length);
       if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-        connection.closeAfterResponse();
-        // The end of the connection ends the answer, so even this process's death must reset it.
-        resetOnClose(true);
+        held = new HeldAnswer();
+        state = State.HOLDING;
       } else {
         headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        beginStreaming();
       }
-      prepare(200, length);
-      channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
-      state = State.STREAMING;
     }
-    if (state == State.STREAMING) {
-      channel.writeAndFlush(
-          new DefaultHttpContent(encode(bytes, length, false)), channel.voidPromise());
-      connection.awaitWritable();
+    if (state == State.HOLDING) {
+      hold(bytes, length, false);
+    } else if (state == State.STREAMING) {
+      stream(encode(bytes, length, false));
+    }
+  }
+
+  private void beginStreaming() {
+    channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+    state = State.STREAMING;
+  }
+
+  private void stream(ByteBuf part) {
+    channel.writeAndFlush(new DefaultHttpContent(part), channel.voidPromise());
+    connection.awaitWritable();
+  }
+
+  private void hold(byte[] bytes, int length, boolean last) {
+    requireNonNull(held)
+        .add(gzip == null ? Arrays.copyOf(bytes, length) : gzip.compress(bytes, length, last));
+  }
+
+  private void sendHeld(byte[] last, int length) {
+    hold(last, length, true);
+    HeldAnswer whole = requireNonNull(held);
+    headers.set(HttpHeaderNames.CONTENT_LENGTH, whole.bytes());
+    beginStreaming();
+    for (byte[] part = whole.poll(); part != null; part = whole.poll()) {
+      stream(Unpooled.wrappedBuffer(part));
+    }
+  }
+
+  /** Drops the parts that have not been sent. If none has, an error can take their place. */
+  void discardUnsent() {
+    if (held != null) {
+      held.discard();
+    }
+    if (gzip != null) {
+      gzip.release();
+      gzip = null;
+    }
+    if (state == State.HOLDING) {
+      headers.remove(HttpHeaderNames.CONTENT_ENCODING);
+      state = State.UNSENT;
     }
   }
 
   /** Sends the last part, or the whole response. It does nothing if the response has ended. */
   public void end(int status, byte[] bytes, int length) {
     Object last;
-    if (state == State.ENDED) {
-      return;
+    if (state == State.HOLDING) {
+      sendHeld(bytes, length);
+      last = LastHttpContent.EMPTY_LAST_CONTENT;
     } else if (state == State.STREAMING) {
       last = new DefaultLastHttpContent(encode(bytes, length, true));
+    } else if (state == State.ENDED) {
+      return;
     } else {
       prepare(status, length);
       ByteBuf body = encode(bytes, length, true);
@@ -120,11 +165,7 @@ public final class Response {
     if (connection.isClosing()) {
       channel
           .writeAndFlush(last)
-          .addListener(
-              written -> {
-                resetOnClose(!written.isSuccess());
-                connection.finish(request.decoderResult().isSuccess());
-              });
+          .addListener(_ -> connection.finish(request.decoderResult().isSuccess()));
     } else {
       channel.writeAndFlush(last, channel.voidPromise());
     }
@@ -133,21 +174,11 @@ public final class Response {
   /** Breaks the connection, so that what was sent cannot be read as complete. */
   void abort() {
     state = State.ENDED;
-
-    if (gzip != null) {
-      gzip.release();
-    }
     connection.closeAfterResponse();
     if (channel.isActive()) {
-      // A reset, below TLS: to an HTTP/1.0 client an orderly close would mean success.
-      resetOnClose(true);
+      // A reset, below TLS, so that nothing between takes it for an orderly end.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
       requireNonNull(channel.pipeline().firstContext()).close();
-    }
-  }
-
-  private void resetOnClose(boolean reset) {
-    if (channel.isActive()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
     }
   }
 

@@ -3,13 +3,16 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.rdf.EndMark;
 
 /** Solutions of subject, predicate, object and graph, as N-Quads. */
 public final class QuadAnswer extends Answer {
   private final Slice term = new Slice();
+  private final boolean marksEnd;
 
   public QuadAnswer(Exchange exchange) {
     super(exchange, Format.N_QUADS);
+    marksEnd = exchange.parameters().flag("end-mark");
   }
 
   @Override
@@ -28,5 +31,9 @@ public final class QuadAnswer extends Answer {
   void start(Output out) {}
 
   @Override
-  void end(Output out) {}
+  void end(Output out) {
+    if (marksEnd) {
+      out.put(EndMark.after(count()));
+    }
+  }
 }

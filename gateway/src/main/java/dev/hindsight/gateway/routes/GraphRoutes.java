@@ -31,13 +31,18 @@ import org.jspecify.annotations.Nullable;
 final class GraphRoutes {
   private static final Pattern BLANK = Pattern.compile("_:\\w([\\w.-]*[\\w-])?");
 
-  private GraphRoutes() {}
+  private final String graphBase;
 
-  static void load(Call call) {
+  /** A graph that is named by a path has that path after {@code graphBase} as its IRI. */
+  GraphRoutes(String graphBase) {
+    this.graphBase = graphBase;
+  }
+
+  void load(Call call) {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
     exchange.allow("POST");
-    Commits commits = beginUpload(call);
+    Commits commits = beginUpload(call, WriteKind.ADD_FILES);
     String named = call.parameters().one("graph");
     Term graph =
         named != null && BLANK.matcher(named).matches() && Upload.keepsLabels(call)
@@ -58,7 +63,7 @@ final class GraphRoutes {
         && !exchange.mediaType().startsWith("application/sparql-");
   }
 
-  static void data(Call call) {
+  void data(Call call) {
     call.exchange().allow("GET", "HEAD", "PUT", "POST", "DELETE");
     switch (call.exchange().method()) {
       case "PUT", "POST" -> upload(call);
@@ -68,7 +73,7 @@ final class GraphRoutes {
   }
 
   /** The graph that the request's path or parameters name, if any. */
-  private static @Nullable Term graphOf(Call call) {
+  private @Nullable Term graphOf(Call call) {
     Exchange exchange = call.exchange();
     String named = call.parameters().one("graph");
     boolean direct = !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
@@ -77,7 +82,7 @@ final class GraphRoutes {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "the request names two graphs");
     }
     if (direct || named != null) {
-      return TermRules.iri(named != null ? named : exchange.origin() + exchange.path());
+      return named != null ? TermRules.iri(named) : graphAtPath(call);
     }
     String store = call.parameters().one("store");
     if (store != null) {
@@ -86,7 +91,17 @@ final class GraphRoutes {
     return usual ? call.catalog().layout().store(0).graph() : null;
   }
 
-  private static Term requiredGraph(Call call) {
+  /** A graph that already has the very URL of the request as its name is the one that is meant. */
+  private Term graphAtPath(Call call) {
+    Exchange exchange = call.exchange();
+    Term shared = TermRules.iri(graphBase + exchange.path());
+    Term asCalled = Term.iri(exchange.origin() + exchange.path());
+    return !asCalled.equals(shared) && exists(call, asCalled) && !exists(call, shared)
+        ? asCalled
+        : shared;
+  }
+
+  private Term requiredGraph(Call call) {
     Term graph = graphOf(call);
     if (graph == null) {
       throw new HindsightException(
@@ -110,7 +125,7 @@ final class GraphRoutes {
     }
   }
 
-  private static void read(Call call) {
+  private void read(Call call) {
     Exchange exchange = call.exchange();
 
     call.enter(Admission.Kind.LIGHT, description(call), Upload.USUAL_TIMEOUT_MILLIS);
@@ -135,9 +150,9 @@ final class GraphRoutes {
     answer.finish();
   }
 
-  private static void delete(Call call) {
+  private void delete(Call call) {
     Exchange exchange = call.exchange();
-    refuseConditions(exchange);
+    WriteKind.DELETE_GRAPH.check(exchange);
     call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
     Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
     Term graph = requiredGraph(call);
@@ -150,16 +165,16 @@ final class GraphRoutes {
     exchange.response().json(200, Map.of("version", version));
   }
 
-  private static void upload(Call call) {
+  private void upload(Call call) {
     Exchange exchange = call.exchange();
     boolean replacing = exchange.method().equals("PUT");
-    Commits commits = beginUpload(call);
+    Commits commits = beginUpload(call, replacing ? WriteKind.REPLACE_GRAPH : WriteKind.ADD_FILES);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
     Syntax syntax = Syntax.named(exchange.mediaType());
     if (graph == null && (syntax == Syntax.N_QUADS || syntax == Syntax.TRIG)) {
       graph = commits.store().graph();
     } else if (graph == null) {
-      graph = TermRules.iri(exchange.origin() + "/data/" + commits.newName());
+      graph = TermRules.iri(graphBase + "/data/" + commits.newName());
       exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
     }
     int status = exists(call, graph) ? 200 : 201;
@@ -167,18 +182,8 @@ final class GraphRoutes {
     exchange.response().json(status, Upload.run(call, commits, graph, replacing, base));
   }
 
-  /** Ignoring one would replace a graph that the client meant to keep, or with part of a file. */
-  private static void refuseConditions(Exchange exchange) {
-    for (String name : List.of("If-Match", "If-None-Match", "Content-Range")) {
-      if (exchange.header(name) != null) {
-        throw new HindsightException(
-            ErrorCode.UNSUPPORTED, "a write cannot have the header " + name);
-      }
-    }
-  }
-
-  private static Commits beginUpload(Call call) {
-    refuseConditions(call.exchange());
+  private static Commits beginUpload(Call call, WriteKind kind) {
+    kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
     call.enter(Admission.Kind.LOAD, description(call), Upload.USUAL_TIMEOUT_MILLIS);
     call.renewCatalog();

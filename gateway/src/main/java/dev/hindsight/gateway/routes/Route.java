@@ -58,12 +58,20 @@ enum Route {
 
   /** As far as the request's head shows. A form may yet turn out to hold an update. */
   boolean writes(Exchange exchange) {
-    return !exchange.method().equals("GET")
-        && !exchange.method().equals("HEAD")
+    return !onlyReads(exchange)
         && switch (this) {
           case UPDATE, DATA, LOAD, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };
+  }
+
+  /** Whether the request changes tokens, plans or what is running. */
+  boolean administers(Exchange exchange) {
+    return (this == TOKENS || this == SHAPES || this == QUERIES) && !onlyReads(exchange);
+  }
+
+  private static boolean onlyReads(Exchange exchange) {
+    return exchange.method().equals("GET") || exchange.method().equals("HEAD");
   }
 }

@@ -20,15 +20,22 @@ public final class Router implements Consumer<Exchange> {
   private final Metrics metrics;
   private final Readiness readiness;
   private final SparqlRoutes sparql;
+  private final GraphRoutes graphs;
   private final AdminRoutes admin;
 
   public Router(
-      Backend backend, Learner learner, Origins origins, Readiness readiness, Metrics metrics) {
+      Backend backend,
+      Learner learner,
+      Origins origins,
+      Readiness readiness,
+      Metrics metrics,
+      String graphBase) {
     this.backend = backend;
     this.origins = origins;
     this.metrics = metrics;
     this.readiness = readiness;
     sparql = new SparqlRoutes(learner);
+    graphs = new GraphRoutes(graphBase);
     admin = new AdminRoutes(learner);
   }
 
@@ -82,10 +89,13 @@ public final class Router implements Consumer<Exchange> {
   }
 
   private void dispatch(Route route, Call call) {
+    if (route.administers(call.exchange())) {
+      WriteKind.ADMINISTRATION.check(call.exchange());
+    }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);
-      case DATA -> GraphRoutes.data(call);
-      case LOAD -> GraphRoutes.load(call);
+      case DATA -> graphs.data(call);
+      case LOAD -> graphs.load(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> AdminRoutes.tokens(call);

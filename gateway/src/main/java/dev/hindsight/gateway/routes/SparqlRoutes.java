@@ -90,6 +90,14 @@ record SparqlRoutes(Learner learner) {
     Exchange exchange = call.exchange();
     exchange.allow("POST");
     exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
+    WriteKind.UPDATE.check(exchange);
+    if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
+      // Ignoring them would let a write that was meant for one graph go to others.
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "an update cannot have default-graph-uri or named-graph-uri; name its graph with GRAPH"
+              + " or WITH, and its dataset with using-graph-uri and using-named-graph-uri");
+    }
     call.enter(Admission.Kind.WRITE, text, Call.USUAL_TIMEOUT_MILLIS);
     long version = Updates.run(call, text);
     exchange.response().json(200, Map.of("version", version));

@@ -33,6 +33,7 @@ final class Intake {
   private final Write rest;
   private final Term usualGraph;
   private final boolean deleting;
+  private final boolean replacesOneGraph;
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
@@ -46,6 +47,7 @@ final class Intake {
     this.rest = rest;
     this.usualGraph = usualGraph;
     this.deleting = deleting;
+    replacesOneGraph = call.exchange().method().equals("PUT");
     rights = call.rights();
     catalog = call.catalog();
     checkGraph(usualGraph);
@@ -115,6 +117,12 @@ final class Intake {
 
     @Override
     public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice named) {
+      if (named != null && replacesOneGraph && !named.toTerm().equals(usualGraph)) {
+        throw new HindsightException(
+            ErrorCode.BAD_DATA,
+            "a PUT replaces the one graph %s, and the body names another, %s; POST adds to several"
+                .formatted(usualGraph, named.toTerm()));
+      }
       if (named != null && rights.write() != Rights.ALL) {
         checkGraph(named.toTerm());
       }

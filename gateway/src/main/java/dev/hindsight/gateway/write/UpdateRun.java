@@ -179,12 +179,6 @@ final class UpdateRun {
   }
 
   private Dataset datasetOf(UpdateModify modify) {
-    if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
-      // Ignoring them would let a DELETE that was meant for one graph match in all.
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST,
-          "an update's dataset is given by using-graph-uri and using-named-graph-uri");
-    }
     Dataset given = call.dataset("using-graph-uri", "using-named-graph-uri");
     boolean using = !modify.getUsing().isEmpty() || !modify.getUsingNamed().isEmpty();
     if (given != null && (using || modify.getWithIRI() != null)) {

@@ -180,11 +180,17 @@ public final class Upload {
   }
 
   private void parse(InputStream file, String name, Syntax syntax) {
+    long goodBefore = intake.count();
+    int badBefore = rejects.size();
     readerFor(call)
         .read(
             file,
             new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels),
             intake.sinks());
+    if (intake.count() == goodBefore && rejects.size() > badBefore) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA, "no line is good; the first is " + rejects.get(badBefore));
+    }
   }
 
   private void reject(String problem) {
@@ -206,12 +212,14 @@ public final class Upload {
                 .build());
     parts.parseHeadless(body, contentType);
     String name = "a part";
+    boolean hasPart = false;
     try {
       for (EntityState state = parts.getState();
           state != EntityState.T_END_OF_STREAM;
           state = parts.next()) {
         if (state == EntityState.T_START_BODYPART) {
           name = "a part";
+          hasPart = true;
         } else if (state == EntityState.T_FIELD
             && parts.getField().getName().equalsIgnoreCase("Content-Disposition")) {
           name = fileName((RawField) parts.getField()).orElse(name);
@@ -223,6 +231,9 @@ public final class Upload {
     } catch (IOException | MimeException bad) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "the multipart body is malformed: " + bad.getMessage());
+    }
+    if (!hasPart) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "the multipart body holds no file");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -199,7 +200,7 @@ class HttpServerTest {
   }
 
   @Test
-  void aFailureAfterTheFirstPartBreaksTheTransfer() {
+  void aFailureAfterTheFirstPartBreaksTheTransfer() throws IOException {
     try (TestServer server =
         new TestServer(
             exchange -> {
@@ -207,7 +208,31 @@ class HttpServerTest {
               throw new HindsightException(ErrorCode.STORE_UNREACHABLE, "store b");
             })) {
       assertThrows(IOException.class, () -> server.send(server.request("/")));
-      assertThrows(IOException.class, () -> server.talk("GET / HTTP/1.0\r\n\r\n"));
+      assertTrue(server.talk("GET / HTTP/1.0\r\n\r\n").startsWith("HTTP/1.1 503"));
+    }
+  }
+
+  @Test
+  void anOldPeerGetsALengthOrARefusal() throws IOException {
+    byte[] part = "x".repeat(1 << 20).getBytes(UTF_8);
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              for (int left = Integer.parseInt(exchange.path().substring(1)); left > 1; left--) {
+                exchange.response().part(part, part.length);
+              }
+              exchange.response().end(200, part, part.length);
+            })) {
+      String refusal = server.talk("GET /300 HTTP/1.0\r\n\r\n");
+      assertTrue(refusal.startsWith("HTTP/1.1 413") && refusal.contains("proxy_http_version"));
+      String[] answer = server.talk("GET /3 HTTP/1.0\r\n\r\n").split("\r\n\r\n", 2);
+      assertTrue(answer[0].contains("content-length: " + 3 * part.length), answer[0]);
+      assertEquals(3 * part.length, answer[1].length());
+      String packed = server.talk("GET /3 HTTP/1.0\r\nAccept-Encoding: gzip\r\n\r\n");
+      byte[] body = packed.split("\r\n\r\n", 2)[1].getBytes(ISO_8859_1);
+      assertEquals(
+          3 * part.length,
+          new GZIPInputStream(new ByteArrayInputStream(body)).readAllBytes().length);
     }
   }
 
@@ -224,7 +249,7 @@ class HttpServerTest {
                   }
                   exchange.response().end(200, part, 0);
                 });
-        Socket socket = server.open("GET / HTTP/1.0\r\n\r\n")) {
+        Socket socket = server.open("GET / HTTP/1.1\r\n\r\n")) {
       for (int read = 0; read < 300; read++) {
         assertEquals(part.length, socket.getInputStream().readNBytes(part.length).length);
         assertTrue(written.get() < read + 100, "the writer ran ahead of the socket's buffers");
@@ -233,7 +258,7 @@ class HttpServerTest {
   }
 
   @Test
-  void anAnswerThatOnlyTheConnectionEndsIsResetIfTheServerGoes() throws IOException {
+  void anAnswerIsResetIfTheServerGoes() throws IOException {
     byte[] part = new byte[100];
     TestServer server =
         new TestServer(
@@ -241,7 +266,7 @@ class HttpServerTest {
               exchange.response().part(part, part.length);
               exchange.await(new CompletableFuture<>());
             });
-    try (Socket socket = server.open("GET / HTTP/1.0\r\n\r\n")) {
+    try (Socket socket = server.open("GET / HTTP/1.1\r\n\r\n")) {
       assertEquals('H', socket.getInputStream().read());
       server.close();
       assertThrows(SocketException.class, () -> socket.getInputStream().readAllBytes());
@@ -270,7 +295,7 @@ class HttpServerTest {
             .context()
             .getSocketFactory()
             .createSocket("127.0.0.1", server.port())) {
-      socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       assertEquals('H', socket.getInputStream().read());
       server.close();
       assertThrows(IOException.class, () -> socket.getInputStream().readAllBytes());

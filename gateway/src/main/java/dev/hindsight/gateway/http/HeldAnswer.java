@@ -1,0 +1,51 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A long answer to an HTTP/1.0 peer, kept until its length is known. That version has no chunks,
+ * and a proxy that speaks it passes a broken connection on as the answer's end.
+ */
+final class HeldAnswer {
+  private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final BodyBudget ALL_HELD = new BodyBudget(MAX_BYTES);
+
+  private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
+  private long bytes;
+
+  void add(byte[] part) {
+    if (bytes + part.length > MAX_BYTES) {
+      throw new HindsightException(
+          ErrorCode.MEMORY_LIMIT,
+          ("an answer over HTTP/1.0 has a limit of %d MiB; use HTTP/1.1, which nginx does with"
+                  + " 'proxy_http_version 1.1'")
+              .formatted(MAX_BYTES >> 20));
+    }
+    ALL_HELD.take(part.length);
+    parts.add(part);
+    bytes += part.length;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Takes out the first part. */
+  byte @Nullable [] poll() {
+    byte[] part = parts.poll();
+    if (part != null) {
+      bytes -= part.length;
+      ALL_HELD.give(part.length);
+    }
+    return part;
+  }
+
+  void discard() {
+    ALL_HELD.give(bytes);
+    parts.clear();
+    bytes = 0;
+  }
+}
