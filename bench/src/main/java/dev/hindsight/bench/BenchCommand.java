@@ -47,6 +47,7 @@ import picocli.CommandLine.Spec;
       GainCommand.class,
       SurveyCommand.class,
       LearningCommand.class,
+      RegretCommand.class,
       ThrashCommand.class,
       StalenessCommand.class,
       ContentionCommand.class,

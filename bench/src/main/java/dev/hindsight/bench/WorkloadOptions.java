@@ -10,7 +10,7 @@ final class WorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "standin (the default) or hostile.")
+      description = "standin (the default), hostile or hubs.")
   String name = "standin";
 
   @Option(
@@ -27,8 +27,10 @@ final class WorkloadOptions {
         switch (name) {
           case "standin" -> Workload.Name.STANDIN;
           case "hostile" -> Workload.Name.HOSTILE;
+          case "hubs" -> Workload.Name.HUBS;
           default ->
-              throw new IllegalArgumentException("--workload is standin or hostile, not " + name);
+              throw new IllegalArgumentException(
+                  "--workload is standin, hostile or hubs, not " + name);
         };
     return Workload.of(workload, count(edges), seed);
   }

@@ -32,6 +32,11 @@ class ModelAgreesWithRdf4jTest {
     agree(Workload.of(Workload.Name.HOSTILE, 100_000, 7).inUnits(2), true);
   }
 
+  @Test
+  void onEveryShapeWithHubs() throws IOException {
+    agree(Workload.of(Workload.Name.HUBS, 100_000, 7).inUnits(1), false);
+  }
+
   private static void agree(Workload workload, boolean withBulk) throws IOException {
     ModelTraffic traffic = new ModelTraffic(workload, new ModelTraffic.Options(0, 0, withBulk));
     List<Query> queries = traffic.examples(2);

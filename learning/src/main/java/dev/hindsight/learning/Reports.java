@@ -70,13 +70,22 @@ final class Reports {
       report.put(
           "actual",
           object(
-              "rows", actual.stats().resultRows(),
-              "millis", rounded(actual.nanos() / 1e6),
-              "workMicros", rounded(work.micros()),
-              "requests", work.requests(),
-              "rounds", work.rounds(),
-              "indexEntries", work.entries(),
-              "stores", storeNames(selection.catalog(), actual.stats().stores())));
+              "rows",
+              actual.stats().resultRows(),
+              "millis",
+              rounded(actual.nanos() / 1e6),
+              "workMicros",
+              rounded(work.micros()),
+              "requests",
+              work.requests(),
+              "rounds",
+              work.rounds(),
+              "indexLookups",
+              work.probes(),
+              "indexEntries",
+              work.entries(),
+              "stores",
+              storeNames(selection.catalog(), actual.stats().stores())));
     }
     return report;
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A SPARQL endpoint and how to reach it, with blocking requests for work that is not timed. */
 public final class Endpoint {
-  static final String FORM = "application/x-www-form-urlencoded";
+  public static final String FORM = "application/x-www-form-urlencoded";
   static final String RESULTS = "application/sparql-results+json";
   private static final int CONNECT_MILLIS = 10_000;
   private static final int QUERY_MILLIS = 60_000;

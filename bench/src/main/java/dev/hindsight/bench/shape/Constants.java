@@ -50,6 +50,8 @@ public final class Constants {
               yield through == null ? entity : graph.value(through, entity);
             }
             case Parameter.Related(_, List<Step> path) -> related(anchor, path, random);
+            case Parameter.Name(_, int entity, var identifier) ->
+                graph.value(identifier, row[entity]);
             case Parameter.Choice(_, long[] terms) -> terms[random.nextInt(terms.length)];
           };
     }

@@ -49,6 +49,12 @@ public final class Draft {
     return node;
   }
 
+  /** Starts at a variable. Constants are drawn around one of its values, which is not shown. */
+  public Node anchorUnseen(Step step) {
+    anchor(step);
+    return variable(core, step.start(), List.of());
+  }
+
   /** Starts at a variable that VALUES binds to so many constants. */
   public Node anchorListed(Step step, int count) {
     Node node = variable(core, step.start(), List.of());
@@ -78,6 +84,16 @@ public final class Draft {
     Node to = new Node(slot("given" + step.end().name()), step.end(), extended(from, step), true);
     parameters.add(new Parameter.Related(to.slot, to.path));
     join(core, from, step, to);
+  }
+
+  /** Like {@link #pin}, to an entity that is looked up by an identifier that every entity has. */
+  public void pinNamed(Node from, Step step, Attribute identifier) {
+    Node to = follow(from, step);
+    int entity = slot("given" + step.end().name());
+    int name = slot("name");
+    parameters.add(new Parameter.Related(entity, to.path));
+    parameters.add(new Parameter.Name(name, entity, identifier));
+    core.add(triple(to, identifier, name));
   }
 
   /** Adds a pattern that reads an attribute into a new variable, and returns its slot. */

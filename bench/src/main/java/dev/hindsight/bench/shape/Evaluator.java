@@ -142,7 +142,7 @@ public final class Evaluator {
             term -> {
               found[0]++;
               row[slot] = term;
-              return !passes(slot, term) || match(group, rest, next);
+              return !shape.passes(row, slot, term) || match(group, rest, next);
             });
     row[slot] = 0;
     entries += fresh ? Math.max(0, found[0] - 1) : 0;
@@ -181,14 +181,5 @@ public final class Evaluator {
       cost -= filter.variable() == triple.object() ? 1 : 0;
     }
     return cost;
-  }
-
-  private boolean passes(int slot, long term) {
-    for (Filter filter : shape.filters()) {
-      if (filter.variable() == slot && (term < row[filter.parameter()]) != filter.below()) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -15,6 +15,9 @@ public sealed interface Parameter {
   /** The end of a random walk from the first parameter's entity, so that the two tend to join. */
   record Related(int slot, List<Step> path) implements Parameter {}
 
+  /** The value that identifies an earlier parameter's entity. */
+  record Name(int slot, int entity, Attribute identifier) implements Parameter {}
+
   /** One of a few terms. */
   record Choice(int slot, long[] terms) implements Parameter {}
 }

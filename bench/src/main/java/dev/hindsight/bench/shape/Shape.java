@@ -78,6 +78,16 @@ public record Shape(
     return triples().stream().mapToLong(Triple::stores).reduce(0, (left, right) -> left | right);
   }
 
+  /** Whether a slot's filters, with a row's constants, keep a term. */
+  boolean passes(long[] row, int slot, long term) {
+    for (Filter filter : filters) {
+      if (filter.variable() == slot && (term < row[filter.parameter()]) != filter.below()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public Shape named(String newName) {
     return new Shape(
         newName, form, slots, parameters, values, core, filters, union, absent, optionals, output);

@@ -43,7 +43,7 @@ public final class ModelTraffic implements Traffic {
   public record Options(int draws, double hotShare, boolean withBulk) {}
 
   /** A drawn query with its model's measures. */
-  public record Draw(Shape shape, Query query, Outcome outcome) {}
+  public record Draw(Shape shape, long[] constants, Query query, Outcome outcome) {}
 
   private record Key(String shape, long constants) {}
 
@@ -194,6 +194,6 @@ public final class ModelTraffic implements Traffic {
     String text = QueryText.of(graph, shape, row);
     boolean ordered = shape.output().ordered();
     Query query = new Query(shape.name(), text, ordered, before.answer(), after.answer());
-    return Optional.of(new Draw(shape, query, before));
+    return Optional.of(new Draw(shape, row, query, before));
   }
 }

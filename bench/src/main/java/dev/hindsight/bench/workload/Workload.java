@@ -1,6 +1,7 @@
 package dev.hindsight.bench.workload;
 
 import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Constants;
 import dev.hindsight.bench.shape.Shape;
@@ -25,7 +26,8 @@ public final class Workload {
   /** The workloads. */
   public enum Name {
     STANDIN,
-    HOSTILE
+    HOSTILE,
+    HUBS
   }
 
   private final Graph graph;
@@ -61,6 +63,14 @@ public final class Workload {
           () -> HostileShapes.ranked(data, seed),
           random -> HostileShapes.oneOff(data, random));
     }
+    if (name == Name.HUBS) {
+      HubSchema data = new HubSchema();
+      return new Workload(
+          new Graph(data.schema, seed, 1, 1).resized(edges),
+          List.of(),
+          () -> HubShapes.ranked(data, seed),
+          random -> HubShapes.oneOff(data, random));
+    }
     Graph reference = new Graph(DrugSchema.create(), seed, REFERENCE_UNITS, 1);
     StandInShapes shapes = new StandInShapes(reference);
     return new Workload(
@@ -81,6 +91,10 @@ public final class Workload {
 
   public Graph graph() {
     return graph;
+  }
+
+  public boolean hasBulkFile() {
+    return graph.schema().links().stream().anyMatch(Link::bulk);
   }
 
   /** The later bulk file, in one slice so that it loads as one write. */
