@@ -70,7 +70,7 @@ public record Batch(int[][] columns, int size) {
   }
 
   /** One batch for each distinct tuple of some slots, each made when it is reached. */
-  Iterable<Batch> partition(int[] slots) {
+  public Iterable<Batch> partition(int[] slots) {
     TupleSet tuples = new TupleSet(slots.length);
     int[][] keys = columns(slots);
     List<IntStream.Builder> groups = new ArrayList<>();

@@ -6,18 +6,25 @@ import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Other SPARQL endpoints, for SERVICE. */
 public interface Endpoints {
   /** Refuses every address. */
   Endpoints NONE =
-      (endpoint, _, _) ->
-          CompletableFuture.failedFuture(
-              new HindsightException(
-                  ErrorCode.ADDRESS_NOT_ALLOWED, "SERVICE may not reach <" + endpoint + ">"));
+      (endpoint, _, _) -> {
+        throw new HindsightException(
+            ErrorCode.ADDRESS_NOT_ALLOWED, "SERVICE may not reach <" + endpoint + ">");
+      };
 
-  /** All solutions of a SELECT query, by variable name. The future may complete on any thread. */
-  CompletableFuture<List<Map<String, Term>>> select(
-      String endpoint, String query, Deadline deadline);
+  /** An answer that is read as it arrives. */
+  interface Solutions extends AutoCloseable {
+    /** Waits, as a fiber may, for some more solutions by variable name. None means the end. */
+    List<Map<String, Term>> next();
+
+    @Override
+    void close();
+  }
+
+  /** Sends a SELECT query. */
+  Solutions select(String endpoint, String query, Deadline deadline);
 }

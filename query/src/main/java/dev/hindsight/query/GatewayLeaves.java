@@ -49,8 +49,8 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   @Override
-  public Operator service(Algebra.Service service) {
-    return new ServiceOperator(service);
+  public Operator service(Algebra.Service service, ServiceUse use) {
+    return new ServiceOperator(service, use);
   }
 
   private static Stream<Term> candidates(Query query) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.List;
-import java.util.Map;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -20,18 +19,6 @@ import javax.xml.stream.events.EntityDeclaration;
  */
 final class XmlEntities {
   private static final int MAX_PROLOG_BYTES = 1 << 20;
-
-  static {
-    // Ontologies abbreviate every IRI with an entity, and the JDK stops at 2,500 of them. Jena
-    // makes its own parser, so these properties are the only way in.
-    Map.of(
-            "entityExpansionLimit", 5_000_000,
-            "entityReplacementLimit", 5_000_000,
-            "totalEntitySizeLimit", 128 << 20,
-            "maxGeneralEntitySizeLimit", 128 << 20,
-            "maxElementDepth", 1000)
-        .forEach((limit, value) -> System.setProperty("jdk.xml." + limit, value.toString()));
-  }
 
   private XmlEntities() {}
 

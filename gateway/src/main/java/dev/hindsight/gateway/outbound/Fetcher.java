@@ -3,8 +3,12 @@ package dev.hindsight.gateway.outbound;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Deadline;
+import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -18,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches documents from allowed addresses. It blocks. */
 public final class Fetcher {
-  private static final int MAX_BYTES = 64 << 20;
+  static final int MAX_BYTES = 64 << 20;
   private static final int MAX_REDIRECTS = 5;
-  private static final int CANCEL_CHECK_MILLIS = 100;
+  static final int CANCEL_CHECK_MILLIS = 100;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
 
   /** Virtuoso gives these, with the status 200, when it stops at its limit of rows or of time. */
@@ -36,7 +40,7 @@ public final class Fetcher {
   }
 
   /** A successful response, and the address that finally gave it. */
-  public record Fetched(URI address, String mediaType, byte[] body) {}
+  public record Fetched<T>(URI address, String mediaType, T body) {}
 
   private final AllowedAddresses allowed;
 
@@ -44,8 +48,27 @@ public final class Fetcher {
     this.allowed = allowed;
   }
 
-  /** Sends a GET, or a POST if there is a form. */
-  public Fetched fetch(String address, String accept, @Nullable String form, Deadline deadline) {
+  /** Gets a whole document. */
+  public Fetched<byte[]> fetch(String address, String accept, Deadline deadline) {
+    return fetch(
+        address,
+        accept,
+        null,
+        deadline,
+        HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_BYTES));
+  }
+
+  /** Posts a form, and returns once the answer begins. The caller closes its body. */
+  Fetched<InputStream> post(String address, String accept, String form, Deadline deadline) {
+    return fetch(address, accept, form, deadline, HttpResponse.BodyHandlers.ofInputStream());
+  }
+
+  private <T> Fetched<T> fetch(
+      String address,
+      String accept,
+      @Nullable String form,
+      Deadline deadline,
+      HttpResponse.BodyHandler<T> reader) {
     String next = address;
     String body = form;
     for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
@@ -57,14 +80,21 @@ public final class Fetcher {
             .header("Content-Type", "application/x-www-form-urlencoded")
             .POST(HttpRequest.BodyPublishers.ofString(body));
       }
-      HttpResponse<byte[]> response = send(request.build(), deadline);
+      HttpResponse<T> response =
+          send(
+              request.build(),
+              deadline,
+              head ->
+                  head.statusCode() == 200 && !isPartial(head.headers())
+                      ? reader.apply(head)
+                      : HttpResponse.BodySubscribers.replacing(null));
       Optional<String> location = response.headers().firstValue("Location");
       if (response.statusCode() == 200) {
-        if (PARTIAL.stream().anyMatch(name -> response.headers().firstValue(name).isPresent())) {
+        if (isPartial(response.headers())) {
           throw failed(address, "it cut its answer short at its own limit");
         }
         String type = response.headers().firstValue("Content-Type").orElse("");
-        return new Fetched(target, type.split(";", -1)[0].strip(), response.body());
+        return new Fetched<>(target, type.split(";", -1)[0].strip(), response.body());
       }
       if (!REDIRECTS.contains(response.statusCode()) || location.isEmpty()) {
         throw failed(address, "it answered with status " + response.statusCode());
@@ -79,11 +109,13 @@ public final class Fetcher {
     throw failed(address, "it redirects too often");
   }
 
-  private static HttpResponse<byte[]> send(HttpRequest request, Deadline deadline) {
-    CompletableFuture<HttpResponse<byte[]>> response =
-        Client.SHARED.sendAsync(
-            request,
-            HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_BYTES));
+  private static boolean isPartial(HttpHeaders headers) {
+    return PARTIAL.stream().anyMatch(name -> headers.firstValue(name).isPresent());
+  }
+
+  private static <T> HttpResponse<T> send(
+      HttpRequest request, Deadline deadline, HttpResponse.BodyHandler<T> reader) {
+    CompletableFuture<HttpResponse<T>> response = Client.SHARED.sendAsync(request, reader);
     try {
       while (true) {
         deadline.check();
@@ -94,13 +126,23 @@ public final class Fetcher {
         }
       }
     } catch (ExecutionException failure) {
-      throw failed(request.uri().toString(), String.valueOf(failure.getCause()));
+      throw failed(request.uri().toString(), describe(failure.getCause()));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw failed(request.uri().toString(), "the gateway is stopping");
     } finally {
-      response.cancel(true);
+      if (!response.isDone()) {
+        response.cancel(true);
+      }
     }
+  }
+
+  private static String describe(@Nullable Throwable cause) {
+    return switch (cause) {
+      case ConnectException _, HttpConnectTimeoutException _ -> "it cannot be reached";
+      case Throwable other when other.getMessage() != null -> other.getMessage();
+      case null, default -> "the connection broke";
+    };
   }
 
   static HindsightException failed(String address, String why) {

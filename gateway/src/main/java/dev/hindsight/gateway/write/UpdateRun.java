@@ -315,8 +315,8 @@ final class UpdateRun {
   }
 
   private List<Quad> fetch(String address, Term usualGraph) {
-    Fetcher.Fetched fetched =
-        call.backend().fetcher().fetch(address, ACCEPT, null, call.deadline());
+    Fetcher.Fetched<byte[]> fetched =
+        call.backend().fetcher().fetch(address, ACCEPT, call.deadline());
     Syntax syntax = Upload.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
     List<Quad> quads = new ArrayList<>();
     QuadSink sink =

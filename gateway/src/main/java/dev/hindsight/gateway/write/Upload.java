@@ -152,7 +152,7 @@ public final class Upload {
         context ->
             new ByteArrayInputStream(
                 fetcher
-                    .fetch(context.toString(), Syntax.JSON_LD.mediaType(), null, call.deadline())
+                    .fetch(context.toString(), Syntax.JSON_LD.mediaType(), call.deadline())
                     .body()));
   }
 

@@ -60,10 +60,8 @@ class FetcherTest {
               exchange.response().send(to == null ? 200 : 302, "text/plain", new byte[1]);
             })) {
       Fetcher fetcher = new Fetcher(new AllowedAddresses(List.of(server.url() + "/open")));
-      Function<String, Fetcher.Fetched> fetch =
-          to ->
-              fetcher.fetch(
-                  server.url() + "/open?to=" + to, "*/*", null, Deadline.afterMillis(60_000));
+      Function<String, Fetcher.Fetched<byte[]>> fetch =
+          to -> fetcher.fetch(server.url() + "/open?to=" + to, "*/*", Deadline.afterMillis(60_000));
       assertEquals("/open/next", fetch.apply("/open/next").address().getPath());
       assertEquals(
           ErrorCode.ADDRESS_NOT_ALLOWED,
@@ -83,7 +81,7 @@ class FetcherTest {
           ErrorCode.SERVICE_FAILED,
           assertThrows(
                   HindsightException.class,
-                  () -> fetcher.fetch(server.url(), "*/*", null, Deadline.afterMillis(60_000)))
+                  () -> fetcher.fetch(server.url(), "*/*", Deadline.afterMillis(60_000)))
               .code());
     }
   }

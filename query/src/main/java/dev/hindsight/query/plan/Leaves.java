@@ -49,5 +49,14 @@ public interface Leaves {
   /** Binds a slot to each name that may be a graph of the dataset. */
   Operator graphNames(int slot);
 
-  Operator service(Algebra.Service service);
+  /**
+   * How a SERVICE's solutions are used.
+   *
+   * @param once whether its only input is the solution that binds nothing
+   * @param limit any so many of its solutions will do
+   * @param forgets whether the run may forget all terms between two pages
+   */
+  record ServiceUse(boolean once, long limit, boolean forgets) {}
+
+  Operator service(Algebra.Service service, ServiceUse use);
 }

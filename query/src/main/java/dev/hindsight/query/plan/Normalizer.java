@@ -64,7 +64,9 @@ final class Normalizer {
               "inside EXISTS, a SERVICE that uses an outer variable may hold only patterns, and filters on their own variables; move the rest outside the SERVICE");
       case Algebra.Service service ->
           draft.addDependent(
-              new Operation.Service(service), variables, Slots.of(service.endpoint()));
+              new Operation.Service(service),
+              variables,
+              Slots.of(service.endpoint()).plus(variables.possible()));
       case Algebra.Graph(var name, var input) -> graph(draft, name, input, outside, context);
       case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) ->
           flatten(draft, input, outside, context);

@@ -270,7 +270,10 @@ public final class PlanBuilder {
                 subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
                 visible.toArray());
       }
-      case Operation.Service(var service) -> new Plan.External(leaves.service(service));
+      case Operation.Service(var service) ->
+          new Plan.External(
+              leaves.service(
+                  service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
       case Operation.GraphNames(int slot) -> new Plan.External(leaves.graphNames(slot));
       case Operation.PerGraph(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, block(body, many, all));
@@ -280,6 +283,15 @@ public final class PlanBuilder {
   private Plan subquery(Operation.Subquery subquery, int depth, Demand demand, long needed) {
     if (depth == subquery.modifiers().size()) {
       Slots given = subquery.substituted();
+      if (given.isEmpty()
+          && needed != Long.MAX_VALUE
+          && subquery.body().items().size() == 1
+          && subquery.body().items().getFirst().operation()
+              instanceof Operation.Service(var service)) {
+        // Nothing lies between the SERVICE and the LIMIT, so the endpoint can apply it.
+        return new Plan.External(
+            leaves.service(service, new Leaves.ServiceUse(true, needed, demand.forgets())));
+      }
       return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
     }
     Algebra modifier = subquery.modifiers().get(depth);
