@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-algebra</artifactId>
+      <artifactId>hindsight-functions</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@ public record Aggregate(
     boolean star,
     List<Expression> arguments,
     String separator) {
-  /** The set functions of SPARQL 1.1. */
+  /** The set functions of SPARQL 1.1, and then Jena's. */
   public enum Kind {
     COUNT,
     SUM,
@@ -24,6 +24,12 @@ public record Aggregate(
     MAX,
     AVG,
     SAMPLE,
-    GROUP_CONCAT
+    GROUP_CONCAT,
+    STDEV_SAMP,
+    STDEV_POP,
+    VAR_SAMP,
+    VAR_POP,
+    MEDIAN,
+    MODE
   }
 }

@@ -7,25 +7,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The XML Schema constructor functions. Null stands for an error. */
 final class Casts {
+  private static final String ANY_URI = TermKind.XSD + "anyURI";
+
   private Casts() {}
 
-  /** Casts a term to a datatype. Any other function's IRI gives an error. */
+  static boolean isTarget(String datatype) {
+    return Term.typed("", datatype).kind() != TermKind.TYPED
+        || IntegerRange.of(datatype) != null
+        || MomentType.named(datatype) != null
+        || Span.Type.named(datatype) != null
+        || datatype.equals(ANY_URI);
+  }
+
   static @Nullable Term cast(Term term, String datatype) {
-    if (!datatype.startsWith(TermKind.XSD)) {
-      return null;
-    }
     if (datatype.equals(TermKind.STRING.datatype())) {
       return toText(term);
     }
+    boolean written = term.kind() == TermKind.STRING;
+    if (datatype.equals(ANY_URI)) {
+      return written || term.kind() == TermKind.IRI || ANY_URI.equals(term.datatype())
+          ? Term.typed(term.text().trim(), ANY_URI)
+          : null;
+    }
+    if (MomentType.named(datatype) != null || Span.Type.named(datatype) != null) {
+      return toTime(written ? Term.typed(term.text().trim(), datatype) : term, datatype);
+    }
     boolean derived = IntegerRange.of(datatype) != null;
     TermKind target = derived ? TermKind.INTEGER : Term.typed("", datatype).kind();
-    Term source = term.kind() == TermKind.STRING ? Term.of(target, term.text().trim()) : term;
-    Term result =
-        switch (target) {
-          case BOOLEAN, INTEGER, DECIMAL, FLOAT, DOUBLE -> convert(source, target);
-          case DATE, DATE_TIME -> toMoment(source, target);
-          default -> null;
-        };
+    Term source = written ? Term.of(target, term.text().trim()) : term;
+    // A year is a number to everyone but XPath.
+    source = MomentType.of(source) == MomentType.YEAR ? Times.field(source, 'Y') : source;
+    Term result = source == null ? null : convert(source, target);
     if (result == null || !derived) {
       return result;
     }
@@ -42,12 +54,22 @@ final class Casts {
     return truth != null ? Term.string(truth.toString()) : Strings.str(term);
   }
 
-  private static @Nullable Term toMoment(Term term, TermKind target) {
+  private static @Nullable Term toTime(Term term, String datatype) {
     Moment moment = Moment.of(term);
-    if (moment == null) {
-      return null;
+    Span span = Span.of(term);
+    if (datatype.equals(term.datatype())) {
+      return moment == null && span == null ? null : term;
     }
-    return term.kind() == target ? term : moment.startOfDay(target);
+    Span.Type spanType = Span.Type.named(datatype);
+    if (spanType != null) {
+      return span == null ? null : span.as(spanType).term();
+    }
+    MomentType type = MomentType.named(datatype);
+    Term cast =
+        moment == null || type == null || !moment.type().castsTo(type)
+            ? null
+            : moment.as(type).term();
+    return cast == null ? null : toTime(Term.typed(cast.text(), datatype), datatype);
   }
 
   private static @Nullable Term convert(Term term, TermKind target) {

@@ -83,10 +83,11 @@ final class Comparisons {
   }
 
   private static boolean hasKnownValue(Term term) {
-    return term.kind() == TermKind.STRING
+    return Strings.isString(term)
         || Numeric.of(term) != null
         || booleanOf(term) != null
-        || Moment.of(term) != null;
+        || Moment.of(term) != null
+        || Span.of(term) != null;
   }
 
   private static Outcome compare(Term left, Term right) {
@@ -95,10 +96,10 @@ final class Comparisons {
       Numeric other = Numeric.of(right);
       return other == null ? Outcome.INCOMPARABLE : number.compare(other);
     }
-    if (left.kind() != right.kind()) {
-      return Outcome.INCOMPARABLE;
-    }
-    if (left.kind() == TermKind.STRING) {
+    if (Strings.isString(left)) {
+      if (left.kind() != right.kind() || !left.language().equals(right.language())) {
+        return Outcome.INCOMPARABLE;
+      }
       // UTF-8 sorts as its code points do.
       return Outcome.of(left.compareTo(right));
     }
@@ -110,11 +111,16 @@ final class Comparisons {
           : Outcome.of(first.compareTo(second));
     }
     Moment first = Moment.of(left);
+    if (first == null) {
+      Span span = Span.of(left);
+      Span other = Span.of(right);
+      return span == null || other == null ? Outcome.INCOMPARABLE : span.compare(other);
+    }
     Moment second = Moment.of(right);
-    if (first == null || second == null) {
+    if (second == null || first.type() != second.type()) {
       return Outcome.INCOMPARABLE;
     }
-    return left.kind() == TermKind.DATE && first.isIndeterminateWith(second)
+    return first.type() == MomentType.DATE && first.isIndeterminateWith(second)
         ? Outcome.INDETERMINATE
         : Outcome.of(first.instant().compareTo(second.instant()));
   }

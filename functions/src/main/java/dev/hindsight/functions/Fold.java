@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * One set function over one group. Null stands for an error or an unbound value. Except for
  * GROUP_CONCAT, the result does not depend on the order of the values, so no plan changes it.
  */
-sealed interface Fold {
+interface Fold {
   void add(@Nullable Term value);
 
   @Nullable Term result();
 
-  long textBytes();
+  /** The memory that grows with the values. */
+  long heldBytes();
 
   static Fold of(Aggregate aggregate) {
     return switch (aggregate.kind()) {
@@ -26,6 +27,12 @@ sealed interface Fold {
       case MIN -> new Extreme(true);
       case MAX, SAMPLE -> new Extreme(false);
       case GROUP_CONCAT -> new Concatenation(aggregate.separator());
+      case STDEV_SAMP -> new Statistics.Spread(true, true);
+      case STDEV_POP -> new Statistics.Spread(false, true);
+      case VAR_SAMP -> new Statistics.Spread(true, false);
+      case VAR_POP -> new Statistics.Spread(false, false);
+      case MEDIAN -> new Statistics.Typical(true);
+      case MODE -> new Statistics.Typical(false);
       case COUNT -> throw new IllegalArgumentException("COUNT needs no values");
     };
   }
@@ -71,7 +78,7 @@ sealed interface Fold {
     }
 
     @Override
-    public long textBytes() {
+    public long heldBytes() {
       return 0;
     }
   }
@@ -107,7 +114,7 @@ sealed interface Fold {
     }
 
     @Override
-    public long textBytes() {
+    public long heldBytes() {
       return best == null ? 0 : best.term().bytes().length;
     }
   }
@@ -136,7 +143,7 @@ sealed interface Fold {
     }
 
     @Override
-    public long textBytes() {
+    public long heldBytes() {
       return 2L * text.length();
     }
   }

@@ -13,7 +13,7 @@ final class FoldAccumulator implements Accumulator {
   private final Formula argument;
   private final Supplier<Fold> empty;
   private final List<Fold> folds = new ArrayList<>();
-  private long textBytes;
+  private long heldBytes;
 
   FoldAccumulator(Formula argument, Supplier<Fold> empty) {
     this.argument = argument;
@@ -23,9 +23,9 @@ final class FoldAccumulator implements Accumulator {
   @Override
   public void add(Scope scope, int[][] columns, int row, int group) {
     Fold fold = fold(group);
-    textBytes -= fold.textBytes();
+    heldBytes -= fold.heldBytes();
     fold.add(argument.term(Row.of(scope, columns, row)));
-    textBytes += fold.textBytes();
+    heldBytes += fold.heldBytes();
   }
 
   @Override
@@ -36,7 +36,7 @@ final class FoldAccumulator implements Accumulator {
 
   @Override
   public long bytesUsed() {
-    return (long) BYTES_PER_GROUP * folds.size() + textBytes;
+    return (long) BYTES_PER_GROUP * folds.size() + heldBytes;
   }
 
   private Fold fold(int group) {

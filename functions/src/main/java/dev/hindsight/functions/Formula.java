@@ -16,9 +16,10 @@ interface Formula {
   /** The effective boolean value. */
   default @Nullable Boolean truth(Row row) {
     Term term = term(row);
-    if (term == null) {
-      return null;
-    }
+    return term == null ? null : truthOf(term);
+  }
+
+  static @Nullable Boolean truthOf(Term term) {
     return switch (term.kind()) {
       case BOOLEAN -> Boolean.TRUE.equals(Comparisons.booleanOf(term));
       case STRING, LANGUAGE -> Strings.start(term) < term.bytes().length;

@@ -53,6 +53,11 @@ final class Formulas {
 
   private static Formula call(String function, List<Expression> arguments) {
     Formula[] in = arguments.stream().map(Formulas::compile).toArray(Formula[]::new);
+    if (LanguageTags.areCompared(function, arguments)) {
+      for (int i = 0; i < in.length; i++) {
+        in[i] = unary(new Formula[] {in[i]}, TermFunctions::tagCase);
+      }
+    }
     return switch (function) {
       case "&&" -> connective(in, false);
       case "||" -> connective(in, true);
@@ -70,7 +75,7 @@ final class Formulas {
       case "if" -> choice(in);
       case "coalesce" -> coalesce(in);
       case "+" -> in.length == 1 ? numeric(in, Numeric::term) : arithmetic(in, '+');
-      case "-" -> in.length == 1 ? numeric(in, Numeric::negate) : arithmetic(in, '-');
+      case "-" -> in.length == 1 ? unary(in, Formulas::negate) : arithmetic(in, '-');
       case "*", "/" -> arithmetic(in, function.charAt(0));
       case "abs" -> numeric(in, Numeric::abs);
       case "ceil" -> numeric(in, Numeric::ceiling);
@@ -83,6 +88,7 @@ final class Formulas {
       case "isnumeric" -> unary(in, term -> Term.bool(Numeric.of(term) != null));
       case "str" -> unary(in, Strings::str);
       case "lang" -> unary(in, TermFunctions::language);
+      case LanguageTags.MARK -> in[0];
       case "datatype" -> unary(in, TermFunctions::datatype);
       case "iri", "uri" -> variadic(in, (_, values) -> TermFunctions.iri(values));
       case "bnode" -> variadic(in, (_, values) -> TermFunctions.blank(values));
@@ -102,15 +108,20 @@ final class Formulas {
       case "encode_for_uri" -> unary(in, Strings::encodeForUri);
       case "concat" -> variadic(in, (_, values) -> Strings.concat(values));
       case "langmatches" -> relation(in, Strings::languageMatches);
-      case "regex" -> WordSearch.orElse(variadic(in, Regex::matches), true, arguments);
+      case "regex" -> regex(in, arguments);
       case "replace" -> variadic(in, Regex::replace);
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
       case "sha1", "sha256", "sha384", "sha512" ->
           unary(in, term -> Strings.digest(term, "SHA-" + function.substring(3)));
       case "now" -> row -> Moment.now(row.scope().nowMillis());
-      case "year", "month", "day", "hours", "minutes", "seconds", "timezone", "tz" ->
-          unary(in, term -> Moment.field(term, function));
-      default -> in.length == 1 ? unary(in, term -> Casts.cast(term, function)) : _ -> null;
+      case "year", "month", "day" -> field(in, Character.toUpperCase(function.charAt(0)));
+      case "hours", "minutes", "seconds" -> field(in, function.charAt(0));
+      case "timezone" -> unary(in, Times::zoneOffset);
+      case "tz" -> unary(in, Times::zoneText);
+      default -> {
+        Library.Body body = Library.body(function, in.length);
+        yield variadic(in, (_, values) -> body.apply(values));
+      }
     };
   }
 
@@ -175,6 +186,23 @@ final class Formulas {
     };
   }
 
+  private static Formula regex(Formula[] in, List<Expression> arguments) {
+    Formula[] flagged =
+        in.length == 2 && LanguageTags.isTag(arguments.getFirst())
+            ? new Formula[] {in[0], in[1], _ -> LanguageTags.ANY_CASE}
+            : in;
+    return WordSearch.orElse(variadic(flagged, Regex::matches), true, arguments);
+  }
+
+  private static Formula field(Formula[] in, char field) {
+    return unary(in, term -> Times.field(term, field));
+  }
+
+  private static @Nullable Term negate(Term term) {
+    Numeric number = Numeric.of(term);
+    return number == null ? Times.negate(term) : number.negate();
+  }
+
   private static Formula numeric(Formula[] in, Function<Numeric, Term> function) {
     return unary(
         in,
@@ -190,7 +218,10 @@ final class Formulas {
         (leftTerm, rightTerm) -> {
           Numeric left = Numeric.of(leftTerm);
           Numeric right = Numeric.of(rightTerm);
-          Numeric result = left == null || right == null ? null : left.apply(operator, right);
+          if (left == null || right == null) {
+            return Times.apply(operator, leftTerm, rightTerm);
+          }
+          Numeric result = left.apply(operator, right);
           return result == null ? null : result.term();
         });
   }

@@ -1,87 +1,92 @@
 package dev.hindsight.functions;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value of an xsd:dateTime or an xsd:date.
+ * The value of a date, a time, or a part of one. The fields that its type lacks are those of the
+ * start of 1972, a leap year.
  *
- * @param minute the local time, without its seconds
  * @param zone the time zone as written, or the empty string
  */
-record Moment(LocalDateTime minute, BigDecimal seconds, String zone) {
-  private static final BigDecimal WIDEST_ZONE_SECONDS = BigDecimal.valueOf(14 * 3600);
-  private static final Pattern ZONE = Pattern.compile("[+-](?:(?:0\\d|1[0-3]):[0-5]\\d|14:00)");
-  private static final int MAX_YEAR_DIGITS = 9;
-  private static final int MAX_LENGTH = 128;
+record Moment(MomentType type, Civil local, String zone) {
+  /** Of a literal's text. It bounds the cost of one operation. */
+  static final int MAX_LENGTH = 128;
 
-  /** The term's value, or null if it is not a well-formed date or dateTime. */
+  private static final BigDecimal WIDEST_ZONE_SECONDS = BigDecimal.valueOf(14 * 3600);
+  private static final BigDecimal MINUTE = BigDecimal.valueOf(60);
+  private static final BigDecimal USUAL_YEAR = BigDecimal.valueOf(1972);
+  private static final Pattern ZONE = Pattern.compile("[+-](?:(?:0\\d|1[0-3]):[0-5]\\d|14:00)");
+
+  /** The term's value, or null if it has another type or is ill-formed. */
   static @Nullable Moment of(Term term) {
-    boolean timed = term.kind() == TermKind.DATE_TIME;
-    if ((!timed && term.kind() != TermKind.DATE) || term.bytes().length > MAX_LENGTH) {
+    MomentType type = MomentType.of(term);
+    Moment moment = type == null ? null : parse(term.text(), type);
+    return moment != null && moment.zone.isEmpty() && MomentType.STAMP.equals(term.datatype())
+        ? null
+        : moment;
+  }
+
+  private static @Nullable Moment parse(String text, MomentType type) {
+    if (text.length() > MAX_LENGTH) {
       return null;
     }
-    String text = new String(term.bytes(), 1, term.bytes().length - 1, UTF_8);
-    int yearStart = text.startsWith("-") ? 1 : 0;
-    int at = digitsEnd(text, yearStart);
-    int yearDigits = at - yearStart;
-    if (yearDigits < 4
-        || yearDigits > MAX_YEAR_DIGITS
-        || (yearDigits > 4 && text.charAt(yearStart) == '0')) {
+    BigDecimal year = USUAL_YEAR;
+    BigDecimal seconds = BigDecimal.ZERO;
+    int[] fields = {0, 1, 1, 0, 0};
+    int at = 0;
+    for (int i = 0; i < type.layout.length(); i++) {
+      char mark = type.layout.charAt(i);
+      int end = markEnd(text, at, mark);
+      if (end < 0) {
+        return null;
+      } else if (mark == 'Y') {
+        year = new BigDecimal(text.substring(at, end));
+      } else if (mark == 's') {
+        seconds = new BigDecimal(text.substring(at, end));
+      } else if (MomentType.fieldIndex(mark) >= 0) {
+        fields[MomentType.fieldIndex(mark)] = Integer.parseInt(text, at, end, 10);
+      }
+      at = end;
+    }
+    String zone = text.substring(at);
+    if (seconds.compareTo(MINUTE) >= 0
+        || !(zone.isEmpty() || zone.equals("Z") || ZONE.matcher(zone).matches())) {
       return null;
     }
+    boolean endOfDay = fields[3] == 24 && fields[4] == 0 && seconds.signum() == 0;
     try {
-      LocalDate day =
-          LocalDate.of(
-              Integer.parseInt(text, 0, at, 10), pair(text, at, '-'), pair(text, at + 3, '-'));
-      at += "-MM-DD".length();
-      return timed
-          ? timeOn(day, text, at)
-          : zoned(day.atStartOfDay(), BigDecimal.ZERO, text.substring(at));
+      Civil local =
+          Civil.of(year, fields[1], fields[2], endOfDay ? 0 : fields[3], fields[4], seconds);
+      Moment moment = new Moment(type, local, zone);
+      return endOfDay ? moment.plus(BigDecimal.ZERO, Civil.SECONDS_PER_DAY) : moment;
     } catch (DateTimeException noSuchTime) {
       return null;
     }
   }
 
-  private static @Nullable Moment timeOn(LocalDate day, String text, int at) {
-    int hour = pair(text, at, 'T');
-    int minute = pair(text, at + 3, ':');
-    int second = pair(text, at + 6, ':');
-    int end = at + "Thh:mm:ss".length();
-    if (second < 0 || second > 59) {
-      return null;
+  /** Where the text for one mark of a layout ends, or -1 if it is not there. */
+  private static int markEnd(String text, int at, char mark) {
+    if (MomentType.fieldIndex(mark) < 0) {
+      return at < text.length() && text.charAt(at) == mark ? at + 1 : -1;
     }
-    if (text.startsWith(".", end) && digitsEnd(text, end + 1) > end + 1) {
-      end = digitsEnd(text, end + 1);
+    int start = mark == 'Y' && text.startsWith("-", at) ? at + 1 : at;
+    int end = digitsEnd(text, start);
+    if (mark == 'Y') {
+      return end - start == 4 || (end - start > 4 && text.charAt(start) != '0') ? end : -1;
     }
-    BigDecimal seconds = new BigDecimal(text.substring(at + "Thh:mm:".length(), end));
-    boolean endOfDay = hour == 24 && minute == 0 && seconds.signum() == 0;
-    return zoned(
-        endOfDay ? day.plusDays(1).atStartOfDay() : day.atTime(hour, minute),
-        seconds,
-        text.substring(end));
-  }
-
-  private static @Nullable Moment zoned(LocalDateTime minute, BigDecimal seconds, String zone) {
-    boolean known = zone.isEmpty() || zone.equals("Z") || ZONE.matcher(zone).matches();
-    return known ? new Moment(minute, seconds, zone) : null;
-  }
-
-  /** The two digits after a separator, or -1. */
-  private static int pair(String text, int at, char separator) {
-    boolean wellFormed = digitsEnd(text, at + 1) == at + 3 && text.charAt(at) == separator;
-    return wellFormed ? Integer.parseInt(text, at + 1, at + 3, 10) : -1;
+    if (end - start != 2) {
+      return -1;
+    }
+    boolean fraction =
+        mark == 's' && text.startsWith(".", end) && digitsEnd(text, end + 1) > end + 1;
+    return fraction ? digitsEnd(text, end + 1) : end;
   }
 
   private static int digitsEnd(String text, int from) {
@@ -96,28 +101,13 @@ record Moment(LocalDateTime minute, BigDecimal seconds, String zone) {
     return Term.of(TermKind.DATE_TIME, Instant.ofEpochMilli(millis).toString());
   }
 
-  /** What the accessor function of that name returns. */
-  static @Nullable Term field(Term term, String name) {
-    Moment moment = of(term);
-    if (moment == null) {
-      return null;
-    }
-    boolean timed = term.kind() == TermKind.DATE_TIME;
-    return switch (name) {
-      case "year" -> Term.integer(moment.minute.getYear());
-      case "month" -> Term.integer(moment.minute.getMonthValue());
-      case "day" -> Term.integer(moment.minute.getDayOfMonth());
-      case "hours" -> timed ? Term.integer(moment.minute.getHour()) : null;
-      case "minutes" -> timed ? Term.integer(moment.minute.getMinute()) : null;
-      case "seconds" -> timed ? Term.of(TermKind.DECIMAL, moment.seconds.toPlainString()) : null;
-      case "tz" -> Term.string(moment.zone);
-      default -> moment.zone.isEmpty() ? null : moment.zoneDuration();
-    };
-  }
-
   /** Seconds since 1970. The implicit time zone is UTC. */
   BigDecimal instant() {
-    return BigDecimal.valueOf(minute.toEpochSecond(offset())).add(seconds);
+    return local.sinceEpoch().subtract(offsetSeconds());
+  }
+
+  BigDecimal offsetSeconds() {
+    return BigDecimal.valueOf(zone.length() <= 1 ? 0 : ZoneOffset.of(zone).getTotalSeconds());
   }
 
   /** Whether the order of the two depends on a time zone that only one of them states. */
@@ -126,20 +116,53 @@ record Moment(LocalDateTime minute, BigDecimal seconds, String zone) {
         && instant().subtract(other.instant()).abs().compareTo(WIDEST_ZONE_SECONDS) <= 0;
   }
 
-  /** The start of this moment's day, as a date or a dateTime. */
-  Term startOfDay(TermKind kind) {
-    String day = minute.toLocalDate().toString().replace("+", "");
-    return Term.of(kind, day + (kind == TermKind.DATE ? "" : "T00:00:00") + zone);
+  Moment plus(BigDecimal months, BigDecimal seconds) {
+    return new Moment(type, Civil.at(local.plusMonths(months).sinceEpoch().add(seconds)), zone)
+        .as(type);
   }
 
-  private ZoneOffset offset() {
-    return zone.isEmpty() ? ZoneOffset.UTC : ZoneOffset.of(zone);
+  /** The same instant in another zone, or null if there is no zone with that offset. */
+  @Nullable Moment inZone(BigDecimal offset) {
+    if (offset.abs().compareTo(WIDEST_ZONE_SECONDS) > 0 || offset.remainder(MINUTE).signum() != 0) {
+      return null;
+    }
+    Moment relabelled =
+        new Moment(type, local, ZoneOffset.ofTotalSeconds(offset.intValue()).getId());
+    return zone.isEmpty()
+        ? relabelled
+        : relabelled.plus(BigDecimal.ZERO, offset.subtract(offsetSeconds()));
   }
 
-  private Term zoneDuration() {
-    int total = offset().getTotalSeconds();
-    return Term.typed(
-        (total < 0 ? "-" : "") + Duration.ofSeconds(Math.abs(total)),
-        TermKind.XSD + "dayTimeDuration");
+  /** Without the fields that the target lacks. */
+  Moment as(MomentType target) {
+    boolean timed = target.has('h');
+    Civil kept =
+        Civil.of(
+            target.has('Y') ? local.field('Y') : USUAL_YEAR,
+            target.has('M') ? local.inCycle().getMonthValue() : 1,
+            target.has('D') ? local.inCycle().getDayOfMonth() : 1,
+            timed ? local.inCycle().getHour() : 0,
+            timed ? local.inCycle().getMinute() : 0,
+            timed ? local.seconds() : BigDecimal.ZERO);
+    return new Moment(target, kept, zone);
+  }
+
+  /** The literal, or null if it would be too long to read again. */
+  @Nullable Term term() {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < type.layout.length(); i++) {
+      char mark = type.layout.charAt(i);
+      if (MomentType.fieldIndex(mark) < 0) {
+        text.append(mark);
+      } else {
+        BigDecimal value = local.field(mark);
+        int digits = value.abs().toBigInteger().toString().length();
+        text.append(value.signum() < 0 ? "-" : "")
+            .repeat('0', Math.max(0, (mark == 'Y' ? 4 : 2) - digits))
+            .append(value.abs().stripTrailingZeros().toPlainString());
+      }
+    }
+    text.append(zone);
+    return text.length() > MAX_LENGTH ? null : Term.typed(text.toString(), type.datatype);
   }
 }

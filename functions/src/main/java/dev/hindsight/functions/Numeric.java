@@ -25,7 +25,6 @@ record Numeric(Type type, BigDecimal exact, double real) {
   static final int MAX_DIGITS = 4096;
 
   private static final int LONG_DIGITS = 18;
-  private static final BigDecimal HALF = new BigDecimal("0.5");
   private static final Pattern REAL =
       Pattern.compile("[+-]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][+-]?[0-9]++)?");
 
@@ -217,7 +216,13 @@ record Numeric(Type type, BigDecimal exact, double real) {
   }
 
   Term round() {
-    return whole(exact.add(HALF).setScale(0, RoundingMode.FLOOR), roundHalfUp(real));
+    return whole(roundHalfUp(exact, 0), roundHalfUp(real));
+  }
+
+  /** A half goes towards positive infinity. */
+  static BigDecimal roundHalfUp(BigDecimal value, int decimals) {
+    return value.setScale(
+        decimals, value.signum() < 0 ? RoundingMode.HALF_DOWN : RoundingMode.HALF_UP);
   }
 
   static double roundHalfUp(double value) {
@@ -225,25 +230,30 @@ record Numeric(Type type, BigDecimal exact, double real) {
     return Math.copySign(value - floor >= 0.5 ? floor + 1 : floor, value);
   }
 
-  private Term whole(BigDecimal wholeExact, double wholeReal) {
+  /** A rounded value of this type, with no more decimals than were kept. */
+  Term whole(BigDecimal wholeExact, double wholeReal) {
     return type == Type.DECIMAL
         ? Term.of(TermKind.DECIMAL, wholeExact.toPlainString())
-        : new Numeric(type, wholeExact, wholeReal).term();
+        : (type.isExact() ? ofExact(type, wholeExact) : ofReal(type, wholeReal)).term();
   }
 
-  /** The literal, in the canonical form of XML Schema 1.0. */
+  /** The literal. A float or a double has an exponent only where people would write one. */
   Term term() {
     return switch (type) {
       case INTEGER -> Term.of(TermKind.INTEGER, exact.toPlainString());
       case DECIMAL -> Term.of(TermKind.DECIMAL, withPoint(exact));
-      case FLOAT -> Term.of(TermKind.FLOAT, scientific());
-      case DOUBLE -> Term.of(TermKind.DOUBLE, scientific());
+      case FLOAT -> Term.of(TermKind.FLOAT, spelled(1e21));
+      case DOUBLE -> Term.of(TermKind.DOUBLE, spelled(1e21));
     };
   }
 
   /** The text that a cast to a string gives. */
   String text() {
-    if (type.isExact() || (Math.abs(real) >= 1e-6 && Math.abs(real) < 1e6)) {
+    return spelled(1e6);
+  }
+
+  private String spelled(double plainBelow) {
+    if (type.isExact() || (Math.abs(real) >= 1e-6 && Math.abs(real) < plainBelow)) {
       return decimal().stripTrailingZeros().toPlainString();
     }
     return real == 0 ? scientific().replace(".0E0", "") : scientific();

@@ -3,10 +3,10 @@ package dev.hindsight.functions;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /** REGEX and REPLACE for one pattern. A match that backtracks for long can be stopped. */
@@ -18,8 +18,15 @@ final class Regex {
   Regex(Term source, Term flags) {
     this.source = source;
     this.flags = flags;
-    boolean strings = source.kind() == TermKind.STRING && flags.kind() == TermKind.STRING;
-    pattern = strings ? XpathRegex.compile(source.text(), flags.text()) : null;
+    pattern = Strings.isString(source) && Strings.isString(flags) ? compile(source, flags) : null;
+  }
+
+  private static @Nullable Pattern compile(Term source, Term flags) {
+    try {
+      return RegexDialect.compile(source.text(), flags.text());
+    } catch (PatternSyntaxException malformed) {
+      return null;
+    }
   }
 
   boolean isFor(Term otherSource, Term otherFlags) {
@@ -36,10 +43,7 @@ final class Regex {
 
   static @Nullable Term replace(Row row, Term[] values) {
     Regex regex = row.regex(values[1], values.length > 3 ? values[3] : Strings.EMPTY);
-    if (regex.pattern == null
-        || !Strings.isString(values[0])
-        || values[2].kind() != TermKind.STRING
-        || find(regex.pattern.matcher(""))) {
+    if (regex.pattern == null || !Strings.isString(values[0]) || !Strings.isString(values[2])) {
       return null;
     }
     String text = values[0].text();
@@ -52,16 +56,22 @@ final class Regex {
     Matcher matcher = regex.pattern.matcher(new WatchedText(text, row.scope()));
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    for (; find(matcher); copied = matcher.end()) {
-      expand(replacement, matcher, result.append(text, copied, matcher.start()));
+    for (boolean first = true; find(matcher); first = false) {
+      // What is left of a match, as after all of "abc" for ".*", is not a second one.
+      if (first || matcher.end() > copied) {
+        expand(replacement, matcher, result.append(text, copied, matcher.start()));
+        copied = matcher.end();
+      }
     }
     return Strings.like(values[0], result.append(text, copied, text.length()).toString());
   }
 
-  private static boolean isReplacement(String text) {
+  static boolean isReplacement(String text) {
     for (int at = 0; at < text.length(); at++) {
       char next = text.charAt(at);
-      if (next == '\\' || next == '$') {
+      if (text.startsWith("${", at) && text.indexOf('}', at) > 0) {
+        at = text.indexOf('}', at);
+      } else if (next == '\\' || next == '$') {
         String allowed = next == '$' ? "0123456789" : "\\$";
         if (++at == text.length() || allowed.indexOf(text.charAt(at)) < 0) {
           return false;
@@ -77,6 +87,10 @@ final class Regex {
       char next = replacement.charAt(at);
       if (next != '$') {
         into.append(next == '\\' ? replacement.charAt(++at) : next);
+      } else if (replacement.charAt(at + 1) == '{') {
+        String name = replacement.substring(at + 2, replacement.indexOf('}', at));
+        at += name.length() + 2;
+        into.append(Objects.requireNonNullElse(group(matcher, name), ""));
       } else {
         int group = replacement.charAt(++at) - '0';
         for (; at + 1 < replacement.length(); at++) {
@@ -92,6 +106,12 @@ final class Regex {
       }
       Strings.checkLength(into.length());
     }
+  }
+
+  private static @Nullable String group(Matcher matcher, String name) {
+    Integer number =
+        name.matches("[0-9]{1,4}") ? Integer.valueOf(name) : matcher.namedGroups().get(name);
+    return number == null || number > matcher.groupCount() ? null : matcher.group(number);
   }
 
   private static boolean find(Matcher matcher) {

@@ -1,7 +1,6 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,12 @@ record SortKey(Family family, @Nullable BigDecimal value, Term term, int textSta
     NUMBER,
     INFINITY,
     BOOLEAN,
-    DATE_TIME,
-    DATE,
+    /** Whatever has a year, by the instant at which it starts. */
+    DATED,
+    TIME,
+    /** Days and months that come every year. */
+    RECURRING,
+    DURATION,
     STRING,
     OTHER
   }
@@ -39,8 +42,13 @@ record SortKey(Family family, @Nullable BigDecimal value, Term term, int textSta
     }
     Moment moment = Moment.of(term);
     if (moment != null) {
-      Family family = term.kind() == TermKind.DATE ? Family.DATE : Family.DATE_TIME;
-      return new SortKey(family, moment.instant(), term, 0);
+      Family undated = moment.type() == MomentType.TIME ? Family.TIME : Family.RECURRING;
+      return new SortKey(
+          moment.type().has('Y') ? Family.DATED : undated, moment.instant(), term, 0);
+    }
+    Span span = Span.of(term);
+    if (span != null) {
+      return new SortKey(Family.DURATION, span.rank(), term, 0);
     }
     Family family =
         switch (term.kind()) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import java.util.Locale;
 import java.util.UUID;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
 import org.apache.jena.rfc3986.RFC3986;
+import org.apache.jena.util.SplitIRI;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that take terms apart and build them. Null stands for an error. */
@@ -16,6 +18,30 @@ final class TermFunctions {
 
   static @Nullable Term language(Term term) {
     return term.kind().isLiteral() ? Term.string(term.language()) : null;
+  }
+
+  /** A string in lower case, for comparing with a language tag. Other terms stay as they are. */
+  static Term tagCase(Term term) {
+    for (byte next : term.bytes()) {
+      if (next >= 'A' && next <= 'Z' && term.kind() == TermKind.STRING) {
+        return Term.string(term.text().toLowerCase(Locale.ROOT));
+      }
+    }
+    return term;
+  }
+
+  static @Nullable Term truth(Term term) {
+    Boolean truth = Formula.truthOf(term);
+    return truth == null ? null : Term.bool(truth);
+  }
+
+  /** The longest end of an IRI that is a name in XML, or what comes before that. */
+  static @Nullable Term partOfIri(Term iri, boolean local) {
+    if (iri.kind() != TermKind.IRI) {
+      return null;
+    }
+    String text = iri.text();
+    return Term.string(local ? SplitIRI.localnameXML(text) : SplitIRI.namespaceXML(text));
   }
 
   static @Nullable Term datatype(Term term) {

@@ -37,6 +37,11 @@ final class WordSearch implements Formula.Condition {
     this.constants = constants;
   }
 
+  /** Whether no character of a regular expression has a special meaning. */
+  static boolean isPlainWords(String pattern) {
+    return PLAIN_WORDS.matcher(pattern).matches();
+  }
+
   /** A search if the call has that form, with any STR and LCASE around its variable. */
   static Formula orElse(Formula general, boolean regex, List<Expression> arguments) {
     Expression text = arguments.getFirst();
@@ -80,7 +85,7 @@ final class WordSearch implements Formula.Condition {
             && bytes.length > 0
             && bytes.length <= Word.MAX_BYTES
             && (anyCase || flags.equals(Strings.EMPTY))
-            && (!regex || PLAIN_WORDS.matcher(part.text()).matches());
+            && (!regex || isPlainWords(part.text()));
     return plain ? Optional.of(new Word(bytes, lowered || anyCase)) : Optional.empty();
   }
 }

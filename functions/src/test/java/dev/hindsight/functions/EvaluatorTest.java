@@ -132,7 +132,7 @@ class EvaluatorTest {
           = -> 'x'@en-GB ; 'x'@EN-gb -> true
           != -> 1 ; '1' -> true
           != -> 1 ; '1'^^<urn:t> -> error
-          < -> 'a'@en ; 'b'@en -> error
+          < -> 'a'@en ; 'b'@de -> error
           < -> '2.5'^^xsd:integer ; 3 -> error
           < -> '300'^^xsd:byte ; 400 -> error
           < -> '\\uFFFD' ; '\\U0001F600' -> true
@@ -152,7 +152,7 @@ class EvaluatorTest {
           / -> 1 ; 0 -> error
           / -> 1e0 ; 0 -> 'INF'^^xsd:double
           / -> 4 ; 2 -> 2.0
-          * -> 321 ; 1e2 -> 3.21E4
+          * -> 321 ; 1e2 -> '32100'^^xsd:double
           round -> -2.5 -> '-2'^^xsd:decimal
           substr -> '\\U0001F600ab'@en ; 0 ; 3 -> '\\U0001F600a'@en
           substr -> 'abc' ; 'NaN'^^xsd:double -> ''
@@ -172,7 +172,7 @@ class EvaluatorTest {
           regex -> 'f]' ; '^[a-z-[aeiou]][\\\\]]$' -> true
           regex -> 'a' ; '(' -> error
           replace -> 'abcd' ; '(ab)|(a)' ; '[$1,$2,$3]' -> '[ab,,]cd'
-          replace -> 'abc' ; 'x*' ; '-' -> error
+          replace -> 'abc' ; 'x*' ; '-' -> '-a-b-c-'
           iri -> '../b' ; <http://e/x/y/z> -> <http://e/x/b>
           strlang -> 'a' ; 'not a tag' -> error
           timezone -> '2010-01-01T00:00:00-05:30'^^xsd:dateTime -> '-PT5H30M'^^xsd:dayTimeDuration
@@ -180,7 +180,6 @@ class EvaluatorTest {
           xsd:integer -> '1.5' -> error
           xsd:int -> '7' -> '7'^^xsd:int
           xsd:date -> '2010-01-02T03:04:05Z'^^xsd:dateTime -> '2010-01-02Z'^^xsd:date
-          java:java.lang.System -> 1 -> error
           """)
   void followsTheSpecification(String function, String arguments, String expected) {
     scope.assertIs(expected, evaluate(function, arguments));
@@ -203,7 +202,7 @@ class EvaluatorTest {
           """
           COUNT -> false -> 1 error 1 -> 2 -> 0
           COUNT -> true -> 1 01 error 1 -> 2 -> 0
-          SUM -> false -> 1e16 1e0 -1e16 -> 1.0E0 -> 0
+          SUM -> false -> 1e16 1e0 -1e16 -> '1'^^xsd:double -> 0
           SUM -> true -> 1 2.5 1 -> 3.5 -> 0
           SUM -> false -> 1 error -> error -> 0
           AVG -> false -> 1 2 -> 1.5 -> 0

@@ -6,6 +6,10 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.functions.KnownCall;
+import dev.hindsight.functions.LanguageTags;
+import dev.hindsight.functions.Library;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -62,6 +66,9 @@ final class Expressions {
       solutionIsBound = false;
     }
     Expression value = translate(expression);
+    if (LanguageTags.isTag(value)) {
+      names.tagSlots().add(names.slot(variable));
+    }
     lastExtend = new Algebra.Extend(prepare(input), names.slot(variable), value);
     return lastExtend;
   }
@@ -92,17 +99,47 @@ final class Expressions {
         }
         yield new Expression.Call("bnode", List.of(text, solution));
       }
-      case ExprFunction call ->
-          new Expression.Call(name(call), call.getArgs().stream().map(this::translate).toList());
+      case ExprFunction call -> call(name(call), call.getArgs());
       default ->
           throw new HindsightException(
               ErrorCode.UNSUPPORTED, "not part of SPARQL 1.1: " + expression);
     };
   }
 
+  private Expression call(String function, List<Expr> written) {
+    List<Expression> arguments = new ArrayList<>(written.size());
+    List<KnownCall.@Nullable Argument> constants = new ArrayList<>(written.size());
+    for (Expr each : written) {
+      Expression argument = translate(each);
+      boolean tag =
+          argument instanceof Operand.Variable(int slot)
+              && names.tagSlots().contains(slot)
+              && LanguageTags.matterTo(function);
+      arguments.add(tag ? new Expression.Call(LanguageTags.MARK, List.of(argument)) : argument);
+      constants.add(constant(argument));
+    }
+    KnownCall known = new KnownCall(function, constants);
+    if (known.needsCheck()) {
+      names.calls().add(known);
+    }
+    return new Expression.Call(function, List.copyOf(arguments));
+  }
+
+  private KnownCall.@Nullable Argument constant(Expression argument) {
+    if (argument instanceof Expression.Call(String function, List<Expression> inner)
+        && function.startsWith(TermKind.XSD)
+        && inner.size() == 1
+        && inner.getFirst() instanceof Operand.Parameter(int index)) {
+      return new KnownCall.Argument(names.parameters().get(index), function);
+    }
+    return argument instanceof Operand.Parameter(int index)
+        ? new KnownCall.Argument(names.parameters().get(index), null)
+        : null;
+  }
+
   private static String name(ExprFunction call) {
     if (call instanceof E_Function) {
-      return call.getFunctionIRI();
+      return Library.canonicalName(call.getFunctionIRI(), call.numArgs());
     }
     return call.getOpName() != null
         ? call.getOpName()

@@ -7,6 +7,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.rdf.TermRules;
+import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -45,6 +46,7 @@ final class JenaParser extends SPARQLParser11 {
 
   static {
     JenaSystem.init();
+    StatisticalAggregates.register();
     // NodeValue and its subclasses initialise each other, so two first parses could deadlock.
     parse(
         "SELECT (COUNT(*) AS ?n) { ?s a/!a* [] FILTER(?s IN (1, 1.0, 1e0, true, '', ''@en, <s>)) }",
@@ -74,6 +76,11 @@ final class JenaParser extends SPARQLParser11 {
           query.setBase(IRIx.create(base));
           parser.setQuery(query);
           parser.QueryUnit();
+          if (query.hasGroupBy() && (query.isConstructType() || query.isAskType())) {
+            // Jena marks these as SELECT *, which cannot be grouped.
+            query.setQueryResultStar(false);
+            query.getProject().clear();
+          }
           SyntaxVarScope.check(query);
         });
     return query;
@@ -218,6 +225,10 @@ final class JenaParser extends SPARQLParser11 {
       switch (token.kind) {
         case LPAREN, LBRACE, LBRACKET -> depth++;
         case RPAREN, RBRACE, RBRACKET -> depth--;
+        case STDEV, STDEV_SAMP, STDEV_POP, VARIANCE, VAR_SAMP, VAR_POP -> {
+          token.kind = IRIref;
+          token.image = StatisticalAggregates.iriToken(token.image);
+        }
         case VAR1, VAR2 -> {
           variables.add(token.image.substring(1));
           SizeLimit.VARIABLES.check(variables.size());
@@ -245,13 +256,34 @@ final class JenaParser extends SPARQLParser11 {
       try {
         return super.getNextToken();
       } catch (TokenMgrError failure) {
-        throw errorHere("not a SPARQL token: " + input_stream.GetImage());
+        return unknownWord();
       } catch (VirtualMachineError failure) {
         throw failure;
       } catch (Error failure) {
         // The generated stream reports a malformed code point escape as a bare Error.
         throw errorHere(failure.getMessage());
       }
+    }
+
+    /** MEDIAN or MODE, which the grammar lacks. Anything else that is no token is an error. */
+    private Token unknownWord() {
+      String read;
+      try {
+        // The character that did not fit was put back, unless the text ended with it.
+        input_stream.readChar();
+        read = input_stream.GetImage();
+        input_stream.backup(1);
+      } catch (IOException ended) {
+        throw errorHere(StrayText.describe(input_stream.GetImage()));
+      }
+      String iri = StatisticalAggregates.iriToken(read.substring(0, read.length() - 1));
+      if (iri == null) {
+        throw errorHere(StrayText.describe(read));
+      }
+      Token token = Token.newToken(IRIref, iri);
+      token.beginLine = token.endLine = input_stream.getBeginLine();
+      token.beginColumn = token.endColumn = input_stream.getBeginColumn();
+      return token;
     }
 
     private HindsightException errorHere(@Nullable String cause) {

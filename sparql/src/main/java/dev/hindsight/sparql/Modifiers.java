@@ -33,19 +33,19 @@ final class Modifiers {
 
   static Algebra translate(Query query, List<Var> projected, Names names) {
     Algebra result = query.hasGroupBy() ? grouped(query, names) : pattern(query, names);
-    Expressions having = new Expressions(names);
-    result =
-        having.filter(
-            result,
-            query.getHavingExprs().stream()
-                .flatMap(test -> having.conjuncts(test).stream())
-                .toList());
     VarExprList selected = query.getProject();
+    // As in Jena, HAVING may name one of SELECT's expressions, and then runs after them.
+    boolean havingLast =
+        query.getHavingExprs().stream()
+            .flatMap(test -> test.getVarsMentioned().stream())
+            .anyMatch(selected::hasExpr);
+    result = havingLast ? result : having(result, query, names);
     // A variable cannot be assigned once VALUES has bound it, so then the join comes second.
     boolean valuesLast =
         query.hasValues() && query.getValuesVariables().stream().anyMatch(selected::hasExpr);
     result = valuesLast ? result : withValues(result, query, names);
     result = extended(result, selected, names);
+    result = havingLast ? having(result, query, names) : result;
     result = valuesLast ? withValues(result, query, names) : result;
     if (query.hasOrderBy() && !query.isAskType()) {
       SizeLimit.STEPS.check(query.getOrderBy().size());
@@ -67,6 +67,13 @@ final class Modifiers {
     return query.getQueryPattern() == null
         ? new Algebra.Join(List.of())
         : new Patterns(names).translate(query.getQueryPattern());
+  }
+
+  private static Algebra having(Algebra input, Query query, Names names) {
+    Expressions tests = new Expressions(names);
+    return tests.filter(
+        input,
+        query.getHavingExprs().stream().flatMap(test -> tests.conjuncts(test).stream()).toList());
   }
 
   private static Algebra withValues(Algebra input, Query query, Names names) {
@@ -146,9 +153,8 @@ final class Modifiers {
   }
 
   private static Aggregate aggregate(int slot, Aggregator function, List<Expression> values) {
-    if (function instanceof AggCustom) {
-      throw new HindsightException(
-          ErrorCode.UNSUPPORTED, "not a SPARQL 1.1 aggregate: " + function.toPrefixString());
+    if (function instanceof AggCustom custom) {
+      return StatisticalAggregates.translate(slot, custom, values);
     }
     String separator =
         switch (function) {

@@ -3,13 +3,16 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.KnownCall;
 import dev.hindsight.rdf.Nodes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 
@@ -21,6 +24,8 @@ final class Names {
   private static final class Counts {
     final List<Term> parameters = new ArrayList<>();
     final Map<Term, Operand> shared = new HashMap<>();
+    final List<KnownCall> calls = new ArrayList<>();
+    final Set<Integer> tagSlots = new HashSet<>();
     int slots;
     boolean remote;
   }
@@ -87,6 +92,16 @@ final class Names {
   Operand ownParameter(Term value) {
     query.parameters.add(value);
     return new Operand.Parameter(query.parameters.size() - 1);
+  }
+
+  /** The slots that LANG binds. */
+  Set<Integer> tagSlots() {
+    return query.tagSlots;
+  }
+
+  /** The calls that must be checked before the query runs. */
+  List<KnownCall> calls() {
+    return query.calls;
   }
 
   List<Term> parameters() {

@@ -72,8 +72,9 @@ final class Patterns {
     return switch (element) {
       case ElementGroup group -> {
         Expressions filters = new Expressions(names);
+        Algebra input = unfiltered(group);
         List<Expression> conditions = conditions(group, filters);
-        yield filters.filter(seeded(group, conditions), conditions);
+        yield filters.filter(seeded(input, conditions), conditions);
       }
       case ElementPathBlock block ->
           join(block.getPattern().getList().stream().map(paths::translate).toList());
@@ -107,8 +108,8 @@ final class Patterns {
     return conditions;
   }
 
-  private Algebra seeded(ElementGroup group, List<Expression> conditions) {
-    return new FilterSeeds(names).seed(unfiltered(group), conditions);
+  private Algebra seeded(Algebra input, List<Expression> conditions) {
+    return new FilterSeeds(names).seed(input, conditions);
   }
 
   private Algebra unfiltered(ElementGroup group) {
@@ -141,8 +142,9 @@ final class Patterns {
       return new Algebra.LeftJoin(left, translate(right), List.of());
     }
     Expressions filters = new Expressions(names);
+    Algebra input = unfiltered(group);
     List<Expression> conditions = conditions(group, filters);
-    return new Algebra.LeftJoin(left, filters.prepare(seeded(group, conditions)), conditions);
+    return new Algebra.LeftJoin(left, filters.prepare(seeded(input, conditions)), conditions);
   }
 
   /**

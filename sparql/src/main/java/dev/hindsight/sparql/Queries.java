@@ -28,7 +28,8 @@ public final class Queries {
    * Parses a query. One that differs from an earlier query only in its constants skips Jena.
    *
    * @param base resolves relative IRIs; null for {@link #DEFAULT_BASE}
-   * @throws HindsightException {@code QUERY_SYNTAX} with line and column, or {@code LIMIT_EXCEEDED}
+   * @throws HindsightException {@code QUERY_SYNTAX} with line and column, {@code LIMIT_EXCEEDED},
+   *     or what {@link dev.hindsight.functions.KnownCall#check} throws
    */
   public static ParsedQuery parse(String text, @Nullable String base) {
     String query = withoutByteOrderMark(text);
@@ -43,7 +44,7 @@ public final class Queries {
     query.setQuerySelectType();
     query.setQueryPattern(where);
     variables.forEach(query::addResultVar);
-    return withinStack(() -> Translator.translate(query));
+    return withinStack(() -> Translator.translate(query)).checked();
   }
 
   /** Parses an update, with the same errors and limits as {@link #parse}. */
@@ -72,6 +73,10 @@ public final class Queries {
   }
 
   static ParsedQuery parseInFull(String text, String base) {
+    return translate(text, base).checked();
+  }
+
+  static Translation translate(String text, String base) {
     return withinStack(() -> Translator.translate(JenaParser.parse(text, base)));
   }
 

@@ -1,6 +1,7 @@
 package dev.hindsight.sparql;
 
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.KnownCall;
 import dev.hindsight.sparql.ParsedQuery.Place;
 import dev.hindsight.sparql.ParsedQuery.TemplateTriple;
 import java.util.ArrayList;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** A query that was parsed with markers in its open holes, ready to take any constants there. */
 final class Stencil {
   private final ParsedQuery marked;
+  private final List<KnownCall> calls;
   private final Map<Term, Integer> holeOfMarker;
 
   /** For each parameter its hole, or -1 if it comes from the rest of the text. */
   private final int[] holeOfParameter;
 
-  Stencil(ParsedQuery marked, Map<Term, Integer> holeOfMarker) {
-    this.marked = marked;
+  Stencil(Translation translation, Map<Term, Integer> holeOfMarker) {
+    marked = translation.query();
+    calls = translation.calls();
     this.holeOfMarker = holeOfMarker;
     holeOfParameter =
         Stream.of(marked.parameters())
@@ -58,6 +61,9 @@ final class Stencil {
       } else if (Arrays.asList(terms).contains(parameters[i])) {
         return null;
       }
+    }
+    for (KnownCall call : calls) {
+      call.replacing(term -> fill(term, terms)).check();
     }
     List<TemplateTriple> template = new ArrayList<>(marked.template());
     template.replaceAll(

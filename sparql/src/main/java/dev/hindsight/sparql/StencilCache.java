@@ -104,7 +104,7 @@ final class StencilCache {
     Query query =
         JenaParser.parse(
             skeleton.filled(hole -> Skeleton.written(skeleton.marker(hole, false))), base);
-    Set<Term> replaceable = Stencil.replaceable(Translator.translate(query));
+    Set<Term> replaceable = Stencil.replaceable(Translator.translate(query).query());
     BitSet open = new BitSet();
     for (int hole = 0; hole < skeleton.holes().size(); hole++) {
       open.set(hole, replaceable.contains(skeleton.marker(hole, false)));
@@ -131,6 +131,6 @@ final class StencilCache {
       tokens[hole] = Skeleton.written(marker);
     }
     String marked = skeleton.filled(hole -> tokens[hole]);
-    return new Stencil(Queries.parseInFull(marked, base), holeOfMarker);
+    return new Stencil(Queries.translate(marked, base), holeOfMarker);
   }
 }

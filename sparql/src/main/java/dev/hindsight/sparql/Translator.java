@@ -3,6 +3,8 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery.Form;
@@ -29,11 +31,11 @@ final class Translator {
 
   private Translator() {}
 
-  static ParsedQuery translate(Query query) {
+  static Translation translate(Query query) {
     return new Translator().query(query);
   }
 
-  private ParsedQuery query(Query query) {
+  private Translation query(Query query) {
     Form form = Form.valueOf(query.queryType().name());
     List<TemplateTriple> template = new ArrayList<>();
     if (form == Form.CONSTRUCT) {
@@ -44,6 +46,7 @@ final class Translator {
                 place(triple.getPredicate()),
                 place(triple.getObject())));
       }
+      checkGrouped(query);
     } else if (form != Form.ASK) {
       outputs.addAll(Modifiers.projected(query));
     }
@@ -51,16 +54,28 @@ final class Translator {
     Algebra root = Modifiers.translate(query, outputs, names);
     Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
     List<Node> described = Objects.requireNonNullElse(query.getResultURIs(), List.of());
-    return new ParsedQuery(
-        canonical.shape(),
-        canonical.parameters(),
-        form,
-        outputs.stream().map(Var::getVarName).toList(),
-        List.copyOf(template),
-        described.stream().distinct().map(Nodes::term).toList(),
-        query.hasDatasetDescription()
-            ? new Dataset(graphs(query.getGraphURIs()), graphs(query.getNamedGraphURIs()))
-            : Dataset.EVERYTHING);
+    ParsedQuery parsed =
+        new ParsedQuery(
+            canonical.shape(),
+            canonical.parameters(),
+            form,
+            outputs.stream().map(Var::getVarName).toList(),
+            List.copyOf(template),
+            described.stream().distinct().map(Nodes::term).toList(),
+            query.hasDatasetDescription()
+                ? new Dataset(graphs(query.getGraphURIs()), graphs(query.getNamedGraphURIs()))
+                : Dataset.EVERYTHING);
+    return new Translation(parsed, List.copyOf(names.calls()));
+  }
+
+  private void checkGrouped(Query query) {
+    for (Var variable : outputs) {
+      if (query.hasGroupBy() && !query.getGroupBy().contains(variable)) {
+        throw new HindsightException(
+            ErrorCode.QUERY_SYNTAX,
+            "the template uses " + variable + ", which GROUP BY does not list");
+      }
+    }
   }
 
   private Place place(Node node) {

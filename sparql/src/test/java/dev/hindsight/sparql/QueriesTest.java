@@ -186,9 +186,8 @@ class QueriesTest {
   }
 
   @Test
-  void aServiceMayUseAnAggregateThatOnlyItsEndpointKnows() {
-    String remote =
-        "SELECT (<http://jena.apache.org/ARQ/function/aggregate#stdev>(?o) AS ?d) { ?s ?p ?o }";
+  void aServiceMayUseAFunctionThatOnlyItsEndpointKnows() {
+    String remote = "SELECT (<urn:x:stdev>(?o) AS ?d) { ?s ?p ?o }";
     ParsedQuery parsed =
         Queries.parse("SELECT ?d { SERVICE <http://e/> { " + remote + " } }", null);
     assertTrue(parsed.shape().root().toString().contains("stdev"));

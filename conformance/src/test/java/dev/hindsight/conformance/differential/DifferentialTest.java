@@ -43,6 +43,10 @@ class DifferentialTest {
   private static final int CORRELATED_PER_WORLD = 30;
 
   private static final int PLANS_PER_QUERY = 2;
+
+  /** Every sixth seed has another world, of dates and durations, whose seed is this much higher. */
+  private static final int TIMED_SEEDS = 1_000_000_000;
+
   private static final int MAX_REPORTED = 30;
 
   /** Worlds in which a long run once found a wrong answer. Every run includes them. */
@@ -65,6 +69,9 @@ class DifferentialTest {
       List<Callable<Object>> tasks =
           IntStream.concat(IntStream.of(ONCE_WRONG), IntStream.range(first, first + worlds))
               .flatMap(seed -> seed % 3 == 1 ? IntStream.of(seed, -seed) : IntStream.of(seed))
+              .flatMap(
+                  seed ->
+                      seed % 6 == 2 ? IntStream.of(seed, TIMED_SEEDS + seed) : IntStream.of(seed))
               .mapToObj(seed -> Executors.callable(() -> attempt(seed)))
               .toList();
       threads.invokeAll(tasks);
@@ -105,7 +112,7 @@ class DifferentialTest {
 
   private void world(int seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
-    World world = World.draw(random, seed % 3 != 0);
+    World world = seed >= TIMED_SEEDS ? World.drawTimed(random) : World.draw(random, seed % 3 != 0);
     int[] shards =
         seed < 0
             ? new int[] {1, 1, 1}

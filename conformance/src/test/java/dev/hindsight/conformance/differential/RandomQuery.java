@@ -26,6 +26,8 @@ final class RandomQuery {
 
   private static final String XSD = "<" + TermKind.XSD;
 
+  private static final String XPATH = "<http://www.w3.org/2005/xpath-functions";
+
   private final Random random;
   private final World world;
   private int assigned;
@@ -125,6 +127,12 @@ final class RandomQuery {
     for (int i = 1 + random.nextInt(2); i > 0; i--) {
       head.append(assignment(aggregate(), projected));
     }
+    if (world.isTimed() && oneIn(4)) {
+      return (keys.isEmpty() ? "" : " GROUP BY" + keys)
+          + " HAVING("
+          + projected.getLast()
+          + " > 1)";
+    }
     return (keys.isEmpty() ? "" : " GROUP BY" + keys)
         + (oneIn(4)
             ? " HAVING(" + aggregate() + pick(" > ", " <= ") + random.nextInt(3) + ")"
@@ -134,6 +142,13 @@ final class RandomQuery {
   private String aggregate() {
     String distinct = oneIn(3) ? "DISTINCT " : "";
     String argument = oneIn(5) ? expression(2, !world.isPlain()) : known();
+    if (world.isTimed() && oneIn(3)) {
+      return pick("STDEV(", "VAR_POP(", "MEDIAN(", "MODE(")
+          + distinct
+          + "STRLEN(STR("
+          + argument
+          + ")))";
+    }
     // Engines differ on errors inside an aggregate, so a plain world has none.
     String safe = world.isPlain() ? "COALESCE(" + argument + " + 0, 0)" : argument;
     return switch (random.nextInt(7)) {
@@ -302,6 +317,9 @@ final class RandomQuery {
 
   private String expression(int depth, boolean patterns) {
     int next = Math.max(0, depth - 1);
+    if (world.isTimed() && depth > 0 && oneIn(2)) {
+      return libraryCall(expression(next, false));
+    }
     return switch (random.nextInt(depth == 0 ? 3 : world.isPlain() ? 7 : 10)) {
       case 0, 1 -> known();
       case 2 -> constant();
@@ -319,6 +337,24 @@ final class RandomQuery {
       case 7 -> pick("STR(", "LANG(", "DATATYPE(", "UCASE(", "ABS(", "YEAR(") + known() + ")";
       case 8 -> XSD + pick("integer>(", "double>(", "boolean>(") + known() + ")";
       default -> condition(next, patterns);
+    };
+  }
+
+  private String libraryCall(String argument) {
+    return switch (random.nextInt(7)) {
+      case 0 -> "(" + argument + pick(" + ", " - ", " / ", " < ") + known() + ")";
+      case 1 -> pick("YEAR(", "DAY(", "HOURS(", "TIMEZONE(", "-(") + argument + ")";
+      case 2 -> XSD + pick("date", "gYear", "time", "dayTimeDuration") + ">(" + argument + ")";
+      case 3 -> XPATH + "/math#" + pick("log10", "sqrt", "exp") + ">(" + argument + ")";
+      case 4 ->
+          XPATH
+              + "#"
+              + pick("round", "adjust-dateTime-to-timezone", "concat")
+              + ">("
+              + argument
+              + ")";
+      case 5 -> "(LANG(" + argument + ") = 'en-gb')";
+      default -> "REPLACE(STR(" + argument + "), '^\\\\w*', '')";
     };
   }
 

@@ -38,6 +38,30 @@ record World(List<Quad> quads, List<Term> literals) {
           Term.language("a1", "en-GB"),
           Term.typed("1", "urn:x:unknown"));
 
+  private static final List<Term> TIMED =
+      List.of(
+          xsd("2020-02-29T23:30:00-05:00", "dateTime"),
+          xsd("2020-03-01T04:30:00Z", "dateTimeStamp"),
+          xsd("2020-03-01", "date"),
+          xsd("1999-12-31Z", "date"),
+          xsd("23:00:00", "time"),
+          xsd("2020", "gYear"),
+          xsd("-4540000000", "gYear"),
+          xsd("2020-03", "gYearMonth"),
+          xsd("--02-29", "gMonthDay"),
+          xsd("P2D", "duration"),
+          xsd("PT48H", "dayTimeDuration"),
+          xsd("P10D", "dayTimeDuration"),
+          xsd("P1M", "yearMonthDuration"),
+          Term.integer(3),
+          xsd("0.25e0", "double"),
+          Term.language("a_1", "en-gb"),
+          Term.language("a_02", "en-gb"));
+
+  private static Term xsd(String text, String type) {
+    return Term.typed(text, TermKind.XSD + type);
+  }
+
   static Term node(int number) {
     // Several namespaces, so that source selection has something to prove.
     return Term.iri("urn:n" + number % 3 + ":" + number);
@@ -53,7 +77,18 @@ record World(List<Quad> quads, List<Term> literals) {
 
   /** A plain world has only IRIs and integers. Others add blank nodes and awkward literals. */
   static World draw(Random random, boolean plain) {
-    List<Term> literals = plain ? PLAIN : AWKWARD;
+    return draw(random, plain ? PLAIN : AWKWARD);
+  }
+
+  /**
+   * A world of dates, times and durations, whose queries also call the functions that IRIs name.
+   */
+  static World drawTimed(Random random) {
+    return draw(random, TIMED);
+  }
+
+  private static World draw(Random random, List<Term> literals) {
+    boolean plain = literals == PLAIN;
     Supplier<Term> resource =
         () ->
             (!plain && random.nextInt(8) == 0)
@@ -83,6 +118,10 @@ record World(List<Quad> quads, List<Term> literals) {
 
   boolean isPlain() {
     return literals == PLAIN;
+  }
+
+  boolean isTimed() {
+    return literals == TIMED;
   }
 
   /** The distinct triples of the named graphs, or of all graphs for null. */

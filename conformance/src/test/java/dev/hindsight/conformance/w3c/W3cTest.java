@@ -87,7 +87,10 @@ class W3cTest {
     }
   }
 
-  /** A well-formed request may still name an address that is not allowed, or a missing graph. */
+  /**
+   * A well-formed request may still name an address that is not allowed, a missing graph or a
+   * made-up function.
+   */
   private static void syntax(Resource file, boolean wellFormed) {
     String text = suite.request(file);
     Reply reply =
@@ -96,7 +99,8 @@ class W3cTest {
       assertEquals(400, reply.status(), text);
     } else if (!reply
         .text()
-        .matches("(?s).*(ADDRESS_NOT_ALLOWED|there is no graph|exists already).*")) {
+        .matches(
+            "(?s).*(ADDRESS_NOT_ALLOWED|there is no graph|exists already|unknown function <http://ex).*")) {
       reply.succeeded();
     }
   }

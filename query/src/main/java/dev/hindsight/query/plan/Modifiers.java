@@ -76,7 +76,7 @@ final class Modifiers {
         && (aggregate.distinct()
             || switch (aggregate.kind()) {
               case MIN, MAX, SAMPLE -> true;
-              case COUNT, SUM, AVG, GROUP_CONCAT -> false;
+              default -> false;
             });
   }
 }

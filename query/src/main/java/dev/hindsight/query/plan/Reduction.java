@@ -35,7 +35,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
     return switch (aggregate.kind()) {
       case COUNT -> !aggregate.distinct();
       case MIN, MAX, SAMPLE -> true;
-      case SUM, AVG, GROUP_CONCAT -> false;
+      default -> false;
     };
   }
 

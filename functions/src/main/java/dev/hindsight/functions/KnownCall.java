@@ -1,0 +1,143 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call, with what is known of its arguments before the query runs.
+ *
+ * <p>SPARQL turns a failing call into a dropped row, so one that fails on every row would give an
+ * empty answer that looks true. Such a call is refused. A call of constants alone, such as {@code
+ * 1/0}, is how SPARQL writes "unbound", and is left to fail.
+ *
+ * @param arguments null for each that varies
+ */
+public record KnownCall(String function, List<@Nullable Argument> arguments) {
+  private static final Set<String> ON_VALUES =
+      Set.of("=", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/");
+  private static final Set<String> ON_STRINGS =
+      Set.of("contains", "strstarts", "strends", "strbefore", "strafter", "concat", "langmatches");
+  private static final int MAX_QUOTED = 200;
+
+  /**
+   * A constant.
+   *
+   * @param cast the function of one argument around it, if there is one
+   */
+  public record Argument(Term term, @Nullable String cast) {}
+
+  /** Whether some constants, or the name itself, could make {@link #check} refuse this call. */
+  public boolean needsCheck() {
+    boolean mixed = arguments.contains(null) && arguments.stream().anyMatch(it -> it != null);
+    return function.contains(":")
+        || isRegex()
+        || (mixed && (ON_VALUES.contains(function) || ON_STRINGS.contains(function)));
+  }
+
+  /** The same call with other constants. */
+  public KnownCall replacing(UnaryOperator<Term> replacement) {
+    List<@Nullable Argument> replaced = new ArrayList<>(arguments.size());
+    for (Argument it : arguments) {
+      replaced.add(it == null ? null : new Argument(replacement.apply(it.term), it.cast));
+    }
+    return new KnownCall(function, replaced);
+  }
+
+  /** Throws, and names the cause, if no row can give this call a value. */
+  public void check() {
+    if (function.contains(":")) {
+      Library.body(function, arguments.size());
+    } else if (isRegex()) {
+      checkRegex();
+    } else {
+      for (int i = 0; i < arguments.size(); i++) {
+        Term constant = constant(i);
+        if (constant != null) {
+          checkOperand(constant);
+        }
+      }
+    }
+  }
+
+  private boolean isRegex() {
+    return function.equals("regex") || function.equals("replace");
+  }
+
+  private @Nullable Term constant(int index) {
+    Argument argument = arguments.get(index);
+    if (argument == null || argument.cast == null) {
+      return argument == null ? null : argument.term;
+    }
+    if (!Casts.isTarget(argument.cast)) {
+      return null;
+    }
+    Term cast = Casts.cast(argument.term, argument.cast);
+    if (cast == null) {
+      throw refusal(argument.term, "cannot be cast to <" + argument.cast + ">");
+    }
+    return cast;
+  }
+
+  private void checkOperand(Term constant) {
+    if (ON_STRINGS.contains(function)) {
+      checkString(constant);
+    } else if (MomentType.of(constant) != null
+        ? Moment.of(constant) == null
+        : Span.Type.named(constant.datatype()) != null && Span.of(constant) == null) {
+      throw refusal(constant, "is not a well-formed value of its type");
+    }
+  }
+
+  private void checkString(Term constant) {
+    if (!Strings.isString(constant)) {
+      throw refusal(
+          constant,
+          "is not a string, which " + function.toUpperCase(Locale.ROOT) + " needs; use STR()");
+    }
+  }
+
+  private void checkRegex() {
+    int flagsAt = function.equals("regex") ? 2 : 3;
+    Term source = constant(1);
+    Term flags = arguments.size() > flagsAt ? constant(flagsAt) : Strings.EMPTY;
+    Term replacement = flagsAt == 3 ? constant(2) : null;
+    for (Term constant : new Term[] {source, flags, replacement}) {
+      if (constant != null) {
+        checkString(constant);
+      }
+    }
+    if (flags == null) {
+      return;
+    }
+    Term pattern = source == null ? Strings.EMPTY : source;
+    boolean usual = flags.equals(Strings.EMPTY) || flags.text().equals("i");
+    try {
+      if (!usual || !WordSearch.isPlainWords(pattern.text())) {
+        RegexDialect.compile(pattern.text(), flags.text());
+      }
+    } catch (PatternSyntaxException malformed) {
+      throw refusal(pattern, "is not a regular expression: " + brief(malformed.getDescription()));
+    }
+    if (replacement != null
+        && !flags.text().contains("q")
+        && !Regex.isReplacement(replacement.text())) {
+      throw refusal(replacement, "is not a replacement: write \\$ for $ and \\\\ for \\");
+    }
+  }
+
+  private static HindsightException refusal(Term constant, String fault) {
+    return new HindsightException(ErrorCode.BAD_REQUEST, brief(constant.toString()) + " " + fault);
+  }
+
+  private static String brief(String text) {
+    return text.length() <= MAX_QUOTED ? text : text.substring(0, MAX_QUOTED) + "...";
+  }
+}

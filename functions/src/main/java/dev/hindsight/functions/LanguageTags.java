@@ -1,0 +1,38 @@
+package dev.hindsight.functions;
+
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.core.Term;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where a language tag is compared as a string. Tags are stored in their conventional case, so such
+ * a comparison ignores case: a user cannot know that {@code @en-gb} has become {@code @en-GB}.
+ */
+public final class LanguageTags {
+  /** A function that gives its argument, which is a variable that LANG has bound. */
+  public static final String MARK = "languagetag";
+
+  static final Term ANY_CASE = Term.string("i");
+
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "!=", "in", "notin", "sameterm", "strstarts", "strends", "contains");
+
+  private LanguageTags() {}
+
+  /** Whether it matters to this function that an argument is a tag. */
+  public static boolean matterTo(String function) {
+    return COMPARISONS.contains(function) || function.equals("regex");
+  }
+
+  public static boolean isTag(Expression expression) {
+    return expression instanceof Expression.Call(String function, List<Expression> arguments)
+        && (function.equals("lang")
+            || function.equals(MARK)
+            || (function.equals("str") && isTag(arguments.getFirst())));
+  }
+
+  static boolean areCompared(String function, List<Expression> arguments) {
+    return COMPARISONS.contains(function) && arguments.stream().anyMatch(LanguageTags::isTag);
+  }
+}
