@@ -344,7 +344,7 @@ final class RandomQuery {
     return switch (random.nextInt(7)) {
       case 0 -> "(" + argument + pick(" + ", " - ", " / ", " < ") + known() + ")";
       case 1 -> pick("YEAR(", "DAY(", "HOURS(", "TIMEZONE(", "-(") + argument + ")";
-      case 2 -> XSD + pick("date", "gYear", "time", "dayTimeDuration") + ">(" + argument + ")";
+      case 2 -> XSD + pick("date", "gYear", "time", "dayTimeDuration") + ">(" + known() + ")";
       case 3 -> XPATH + "/math#" + pick("log10", "sqrt", "exp") + ">(" + argument + ")";
       case 4 ->
           XPATH
