@@ -83,10 +83,10 @@ final class IriMasks {
   private static JsonValue map(
       JsonValue json, UnaryOperator<String> ofKey, UnaryOperator<String> ofValue) {
     boolean changed = false;
-    switch (json) {
+    return switch (json) {
       case JsonString string -> {
         String mapped = ofValue.apply(string.getString());
-        return mapped.equals(string.getString()) ? json : JSON.createValue(mapped);
+        yield mapped.equals(string.getString()) ? json : JSON.createValue(mapped);
       }
       case JsonArray array -> {
         JsonArrayBuilder copy = JSON.createArrayBuilder();
@@ -95,7 +95,7 @@ final class IriMasks {
           changed |= mapped != item;
           copy.add(mapped);
         }
-        return changed ? copy.build() : json;
+        yield changed ? copy.build() : json;
       }
       case JsonObject object -> {
         JsonObjectBuilder copy = JSON.createObjectBuilder();
@@ -105,11 +105,9 @@ final class IriMasks {
           changed |= mapped != member.getValue() || !key.equals(member.getKey());
           copy.add(key, mapped);
         }
-        return changed ? copy.build() : json;
+        yield changed ? copy.build() : json;
       }
-      default -> {
-        return json;
-      }
-    }
+      default -> json;
+    };
   }
 }
