@@ -5,11 +5,26 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Probes the local shard once for each input row, reading matches straight into columns. */
 final class MatchOperator implements Operator {
-  private static final int PLACES = 4;
-  private static final int NO_SLOT = -1;
+  static final int PLACES = 4;
+  static final int NO_SLOT = -1;
+
+  /** From {@link #join}: the sink wants no more. */
+  static final int STOPPED = -1;
+
+  /** Is asked before a pattern reads more matches than it was allowed. */
+  interface Watch {
+    /**
+     * Returns a higher allowance, or a negative number to stop before this row.
+     *
+     * @param ofRow about how many matches the row has
+     * @param inAll the same with those of earlier rows
+     */
+    long exceeded(int row, long ofRow, long inAll);
+  }
 
   private final Plan.Match plan;
   private final List<Operand> operands;
@@ -36,19 +51,32 @@ final class MatchOperator implements Operator {
   }
 
   @Override
-  public boolean run(Run anyRun, Batch input, Sink sink) {
-    ShardRun run = (ShardRun) anyRun;
+  public boolean run(Run run, Batch input, Sink sink) {
+    return join((ShardRun) run, input, plan.firstOnly(), 0, null, sink) != STOPPED;
+  }
+
+  /** Returns how many input rows it has joined, or {@link #STOPPED}. */
+  int join(
+      ShardRun run,
+      Batch input,
+      boolean oneIsEnough,
+      long allowance,
+      @Nullable Watch watch,
+      Sink sink) {
     ShardView.Cursor cursor = run.cursor();
     if (byObject) {
       cursor.preferObjectOrder();
     }
     int[] ids = constants(run);
-    boolean firstOnly = plan.firstOnly() && !repeatsVariable;
+    boolean firstOnly = oneIsEnough && !repeatsVariable;
     int capacity = Math.min(run.batchRows(), Math.max(32, 2 * input.size()));
     int[][] found = grow(new int[PLACES][], capacity);
     int[] origins = new int[capacity];
     int count = 0;
-    for (int row = 0; row < input.size(); row++) {
+    long allowed = allowance;
+    long expected = 0;
+    int row = 0;
+    for (; row < input.size(); row++) {
       if (row % ShardRun.WARMED == 0) {
         warm(run, input, ids[1], row);
       }
@@ -57,7 +85,15 @@ final class MatchOperator implements Operator {
           ids[place] = input.value(slots[place], row);
         }
       }
-      boolean more = run.seek(cursor, ids, plan.graph() != null);
+      boolean more = run.seek(cursor, ids, isNamed());
+      if (more && watch != null) {
+        long matches = firstOnly ? Math.min(1, cursor.estimate()) : cursor.estimate();
+        expected += matches;
+        allowed = expected > allowed ? watch.exceeded(row, matches, expected) : allowed;
+        if (allowed < 0) {
+          break;
+        }
+      }
       while (more) {
         int room = firstOnly ? 1 : capacity - count;
         int read = cursor.next(found[0], found[1], found[2], found[3], count, count + room);
@@ -71,14 +107,28 @@ final class MatchOperator implements Operator {
           origins = Arrays.copyOf(origins, capacity);
         } else if (count == capacity) {
           if (!output(input, origins, found, count).pushTo(sink)) {
-            return false;
+            return STOPPED;
           }
           found = grow(new int[PLACES][], capacity);
           count = 0;
         }
       }
     }
-    return count == 0 || output(input, origins, found, count).pushTo(sink);
+    return count == 0 || output(input, origins, found, count).pushTo(sink) ? row : STOPPED;
+  }
+
+  /** The slot in a place, or {@link #NO_SLOT}. */
+  int slot(int place) {
+    return slots[place];
+  }
+
+  boolean isNamed() {
+    return plan.graph() != null;
+  }
+
+  /** Whether a constant stands at one of its ends. */
+  boolean isAnchored() {
+    return slots[0] == NO_SLOT || slots[2] == NO_SLOT;
   }
 
   /** The operator of a {@link Plan.Count}, which runs on the unit batch. */
@@ -86,7 +136,7 @@ final class MatchOperator implements Operator {
     return (anyRun, unit, sink) -> {
       ShardRun run = (ShardRun) anyRun;
       ShardView.Cursor cursor = run.cursor();
-      long count = run.seek(cursor, constants(run), plan.graph() != null) ? cursor.skipAll() : 0;
+      long count = run.seek(cursor, constants(run), isNamed()) ? cursor.skipAll() : 0;
       return count == 0
           || sink.accept(unit.with(slot, new int[] {run.intern(Term.integer(count))}));
     };
@@ -102,7 +152,7 @@ final class MatchOperator implements Operator {
     }
   }
 
-  private int[] constants(Run run) {
+  int[] constants(Run run) {
     int[] ids = new int[PLACES];
     for (int place = 0; place < operands.size(); place++) {
       ids[place] = run.constant(operands.get(place));

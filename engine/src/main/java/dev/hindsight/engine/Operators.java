@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Evaluator;
+import java.util.Arrays;
 import java.util.List;
 
 /** Turns plans into operators, and holds those that are a few lines long. */
@@ -18,6 +19,7 @@ public final class Operators {
       case Plan.Match match -> new MatchOperator(match, false);
       case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern, false).counting(slot);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
+      case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
       case Plan.Filter(var condition) -> new FilterOperator(condition);
       case Plan.Bind(var slot, var value) -> bind(slot, value);
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
@@ -41,6 +43,22 @@ public final class Operators {
       case Plan.Beside beside -> new BesideOperator(beside, compile(beside.body()));
       case Plan.External(var operator) -> operator;
     };
+  }
+
+  /** The operators of plans that each feed the next. */
+  static Operator[] compileInTurn(List<Plan> plans) {
+    Operator[] operators = new Operator[plans.size()];
+    Arrays.setAll(
+        operators,
+        at ->
+            plans.get(at) instanceof Plan.Match match
+                    && match.object() instanceof Operand.Variable(int object)
+                    && at + 1 < operators.length
+                    && plans.get(at + 1) instanceof Plan.Filter(var condition)
+                    && condition.slots().anyMatch(slot -> slot == object)
+                ? new MatchOperator(match, true)
+                : compile(plans.get(at)));
+    return operators;
   }
 
   private static Operator bind(int slot, Expression expression) {

@@ -49,6 +49,21 @@ public sealed interface Plan {
   /** Stages, each feeding the next. */
   record Sequence(List<Stage> stages) implements Plan {}
 
+  /**
+   * Members that are joined in the local shard, in this order unless the index shows a better one.
+   * They mention at most 64 variables.
+   *
+   * @param given variables that every input row binds
+   * @param kept variables that are read afterwards
+   * @param distinct whether it does not matter how often a row comes
+   * @param blindRows how many more rows than expected a pattern may give before others are weighed
+   */
+  record Conjunction(List<Member> members, int[] given, int[] kept, boolean distinct, int blindRows)
+      implements Plan {
+    public static final int MAX_MEMBERS = 32;
+    public static final int MAX_VARIABLES = Long.SIZE;
+  }
+
   record Filter(Expression condition) implements Plan {}
 
   /** Binds a slot. A row that has another value there is dropped; an error binds nothing. */
@@ -105,6 +120,18 @@ public sealed interface Plan {
 
   /** An operator that only a gateway has. */
   record External(Operator operator) implements Plan {}
+
+  /**
+   * One member of a {@link Conjunction}.
+   *
+   * @param item the counter of its rows, or {@link Stage#UNCOUNTED}
+   * @param binds variables that all its rows bind
+   * @param needs variables that must be bound first
+   * @param after the members that must run first, a bit each
+   * @param fanOut the rows that the planner expects for each row in
+   */
+  record Member(
+      Plan plan, int item, int[] mentions, int[] binds, int[] needs, long after, double fanOut) {}
 
   /**
    * One stage of a {@link Sequence}.

@@ -59,6 +59,13 @@ public final class PlanCodec {
           write(out.number(17), body).ints(keys).ints(slots);
       case Plan.Beside(var body, var inputs, var outputs, var origin) ->
           write(out.number(18), body).ints(inputs).ints(outputs).number(origin);
+      case Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows) ->
+          out.number(19)
+              .list(members, PlanCodec::member)
+              .ints(given)
+              .ints(kept)
+              .bool(distinct)
+              .number(blindRows);
       case Plan.External _ ->
           throw new IllegalArgumentException("only a gateway can run this plan");
     };
@@ -110,8 +117,21 @@ public final class PlanCodec {
       case 16 -> count(child.get(), in.natural());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
       case 18 -> new Plan.Beside(child.get(), in.ints(), in.ints(), in.natural());
+      case 19 ->
+          new Plan.Conjunction(
+              in.list(_ -> member(child.get(), in)), in.ints(), in.ints(), in.bool(), in.natural());
       default -> throw Decoder.malformed("unknown kind of plan");
     };
+  }
+
+  private static void member(Encoder out, Plan.Member member) {
+    write(out, member.plan()).signed(member.item()).ints(member.mentions()).ints(member.binds());
+    out.ints(member.needs()).number(member.after()).real(member.fanOut());
+  }
+
+  private static Plan.Member member(Plan plan, Decoder in) {
+    return new Plan.Member(
+        plan, (int) in.signed(), in.ints(), in.ints(), in.ints(), in.number(), in.real());
   }
 
   private static long rows(Decoder in) {

@@ -1,6 +1,5 @@
 package dev.hindsight.engine;
 
-import dev.hindsight.algebra.Operand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +14,7 @@ final class SequenceOperator implements Operator {
 
   SequenceOperator(List<Plan.Stage> list) {
     stages = list.toArray(Plan.Stage[]::new);
-    operators = IntStream.range(0, stages.length).mapToObj(this::compile).toArray(Operator[]::new);
+    operators = Operators.compileInTurn(list.stream().map(Plan.Stage::plan).toList());
     followers = new int[stages.length][];
     Arrays.setAll(
         followers,
@@ -36,16 +35,6 @@ final class SequenceOperator implements Operator {
       operators[0].prefetch(run, input);
       prefetchFollowers(0, run, input);
     }
-  }
-
-  private Operator compile(int at) {
-    return stages[at].plan() instanceof Plan.Match match
-            && match.object() instanceof Operand.Variable(int object)
-            && at + 1 < stages.length
-            && stages[at + 1].plan() instanceof Plan.Filter(var condition)
-            && condition.slots().anyMatch(slot -> slot == object)
-        ? new MatchOperator(match, true)
-        : Operators.compile(stages[at].plan());
   }
 
   private boolean runFrom(int at, Run run, Batch input, Sink sink) {

@@ -139,9 +139,14 @@ public abstract class ShardRun extends Run implements Terms {
 
   /** Positions a cursor, or returns false if nothing can match. */
   final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
+    probing(ids[0], ids[1], ids[2]);
+    return peek(cursor, ids, named);
+  }
+
+  /** The same for a look-up that no answer depends on. */
+  final boolean peek(ShardView.Cursor cursor, int[] ids, boolean named) {
     probes++;
     spend(PROBE_EFFORT);
-    probing(ids[0], ids[1], ids[2]);
     int graph = ids[3];
     if ((ids[0] | ids[1] | ids[2] | graph) < 0) {
       return false;

@@ -123,6 +123,16 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
     }
 
     @Override
+    public long estimate() {
+      return all.estimate();
+    }
+
+    @Override
+    public void skip(long matches) {
+      all.skip(matches);
+    }
+
+    @Override
     public long skipAll() {
       long count = 0;
       for (int rows = SKIP_ROWS; rows == SKIP_ROWS; count += rows) {

@@ -136,6 +136,11 @@ final class Adjacency {
     return part.hasOneRowPerKey() ? part.firstRow + index - part.firstKey : starts.get(index);
   }
 
+  /** Among some keys, by their indexes, the one that has a row. */
+  int keyOfRow(int firstKey, int endKey, int row) {
+    return starts.lowerBound(firstKey, endKey, row + 1) - 1;
+  }
+
   /** Among the rows of one key from the first that has a value, the end of those that have it. */
   int endOfValue(int first, int end, int value) {
     if (first == end || values.get(first) != value) {

@@ -307,6 +307,17 @@ final class Delta {
         return true;
       }
 
+      @Override
+      long remaining() {
+        int first = entry;
+        long count = 0;
+        for (; hasRow(); step()) {
+          count++;
+        }
+        entry = first;
+        return count;
+      }
+
       private boolean hasRow() {
         while (entry != 0
             && !(isRow(entry) && matches(entry, wantedSubject, wantedPredicate, wantedObject))) {

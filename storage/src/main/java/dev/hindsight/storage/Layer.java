@@ -63,6 +63,17 @@ interface Layer {
     /** Loads the next row into the fields. */
     abstract boolean advance();
 
+    /** Counts the remaining rows, and stays where it is. */
+    abstract long remaining();
+
+    /** Passes over so many rows or fewer. */
+    void skip(long rows) {
+      long left = rows;
+      while (left > 0 && advance()) {
+        left--;
+      }
+    }
+
     /** Passes over the remaining rows, and counts them. */
     long skipAll() {
       long count = 0;

@@ -118,6 +118,36 @@ final class SegmentRows extends Layer.Rows {
   }
 
   @Override
+  long remaining() {
+    if (!hasRow()) {
+      return 0;
+    }
+    long count = (long) endOfRun() - row;
+    for (int later = nextPart; later < endPart; later++) {
+      Adjacency.Part part = index.parts[later];
+      if (wantedKey == 0) {
+        count += part.endRow() - part.firstRow();
+      } else {
+        int found = index.findKey(part, wantedKey);
+        count += found < 0 ? 0 : index.start(part, found + 1) - index.start(part, found);
+      }
+    }
+    return count;
+  }
+
+  /** It stays within the current predicate. */
+  @Override
+  void skip(long rows) {
+    if (hasRow()) {
+      row += (int) Math.min(rows, endOfRun() - 1 - row);
+      if (row >= endRow) {
+        nextKey = index.keyOfRow(nextKey, endKey, row);
+        stepKey();
+      }
+    }
+  }
+
+  @Override
   long skipAll() {
     long count = 0;
     while (hasRow()) {

@@ -74,6 +74,12 @@ public interface ShardView extends AutoCloseable {
         int from,
         int to);
 
+    /** Right after a seek: about how many matches there are, and no fewer, without reading them. */
+    long estimate();
+
+    /** Passes over about so many matches, for taking a sample. What follows is no longer exact. */
+    void skip(long matches);
+
     /** Passes over all further matches and says how many they were, mostly without reading them. */
     long skipAll();
   }

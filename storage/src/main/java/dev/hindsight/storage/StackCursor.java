@@ -326,6 +326,28 @@ final class StackCursor implements ShardView.Cursor {
   }
 
   @Override
+  public long estimate() {
+    long count = 0;
+    for (int place = position; place < activeCount; place++) {
+      count += isSubtracted(active[place]) ? 0 : rows(active[place], false).remaining();
+    }
+    return count;
+  }
+
+  @Override
+  public void skip(long matches) {
+    for (long left = matches; left > 0 && position < activeCount; enter(position + 1)) {
+      Layer.Rows rows = rows(active[position], false);
+      long here = rows.remaining();
+      if (left < here) {
+        rows.skip(left);
+        return;
+      }
+      left -= here;
+    }
+  }
+
+  @Override
   public long skipAll() {
     long count = 0;
     for (; position < activeCount; enter(position + 1)) {

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -195,6 +196,14 @@ class ModelTest {
     assertEquals(expected.size(), found.size());
     seek.run();
     assertEquals(expected.size(), cursor.skipAll());
+    seek.run();
+    long estimate = cursor.estimate();
+    assertTrue(estimate >= expected.size());
+    assertEquals(found, Quads.drain(view, cursor, 64));
+    seek.run();
+    cursor.skip(random.nextLong(estimate + 2));
+    List<Quad> sample = Quads.drain(view, cursor, 64);
+    assertTrue(expected.containsAll(sample.stream().map(project).toList()));
     seek.run();
     int read = cursor.next(null, null, null, null, 0, random.nextInt(5));
     assertEquals(expected.size(), read + cursor.skipAll());

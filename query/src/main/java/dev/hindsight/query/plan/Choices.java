@@ -10,8 +10,16 @@ import java.util.List;
  *
  * @param blocks for each block of the shape, its items in the order that they run
  * @param costMicros the predicted {@link Work#micros}
+ * @param blindRows how many rows a pattern may give in a shard before other orders are weighed
  */
-public record Choices(List<List<Move>> blocks, double costMicros) {
+public record Choices(List<List<Move>> blocks, double costMicros, int blindRows) {
+  /** Weighing costs about as much as reading this many rows. */
+  private static final int BLIND_ROWS = 48;
+
+  public Choices(List<List<Move>> blocks, double costMicros) {
+    this(blocks, costMicros, BLIND_ROWS);
+  }
+
   /** Which bound ends of a pattern go to the stores. The others are joined at the gateway. */
   public enum Method {
     BIND,

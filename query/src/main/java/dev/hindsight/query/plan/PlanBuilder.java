@@ -96,7 +96,8 @@ public final class PlanBuilder {
     return mode == Mode.FRAGMENTS ? Mirroring.merge(block, parts, sources.layout()) : parts;
   }
 
-  private Plan stages(Block block, List<Part> parts, Demand demand) {
+  private Plan stages(Block block, List<Part> cut, Demand demand) {
+    List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
     boolean distinct = demand.distinct() && block.repeatable();
     Slots live = demand.live();
@@ -112,7 +113,7 @@ public final class PlanBuilder {
       boolean beside = shipped != null && part.site() != null;
       Plan plan =
           part.site() == null
-              ? item(item, first.method(), part.before(), own)
+              ? here(block, part, own)
               : beside ? beside(block, part, own) : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
@@ -123,6 +124,18 @@ public final class PlanBuilder {
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
+  }
+
+  /** Whether the item's data is where the plan that is being built will run. */
+  private boolean isLocal(Item item) {
+    return shipped != null;
+  }
+
+  private Plan here(Block block, Part part, Demand demand) {
+    Choices.Move first = part.moves().getFirst();
+    return part.moves().size() == 1
+        ? item(block.items().get(first.position()), first.method(), part.before(), demand)
+        : Conjunctions.plan(block, part, demand, choices.blindRows(), this::item, this::counter);
   }
 
   private int counter(Item item) {

@@ -75,14 +75,16 @@ public final class Planner {
         });
   }
 
-  /** Any legal plan, for showing that plans never change answers. */
+  /** Any legal plan, apt to change its order as it runs, for showing that no answer changes. */
   public static Choices random(Outline outline, Catalog catalog, RandomGenerator random) {
-    return search(
-        outline,
-        catalog,
-        0,
-        (_, _) -> Math.exp(random.nextGaussian()),
-        (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
+    Choices any =
+        search(
+            outline,
+            catalog,
+            0,
+            (_, _) -> Math.exp(random.nextGaussian()),
+            (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
+    return new Choices(any.blocks(), any.costMicros(), random.nextInt(4));
   }
 
   private static Choices search(
