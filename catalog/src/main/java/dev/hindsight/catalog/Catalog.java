@@ -75,16 +75,6 @@ public final class Catalog {
     return lastCommits[shard];
   }
 
-  /** Whether no write has ever reached a shard, as far as the ledger knows. */
-  public boolean isBlank() {
-    for (int shard = 0; shard < lastCommits.length; shard++) {
-      if (lastCommits[shard] > layout().shard(shard).bornVersion()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** The id of the graph's home store, or -1 if it was never written or assigned. */
   public int home(Term graph) {
     Integer store = homes.stores.get(graph);

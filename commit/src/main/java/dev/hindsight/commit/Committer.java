@@ -15,17 +15,19 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Network;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages and commits writes. It does no I/O of its own, so a simulation can drive it.
  *
  * <pre>
- * split --> stage --> commit --> announce, acknowledge
+ * split --> stage --> commit --> announce, confirm, acknowledge
  *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
  *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
  * </pre>
@@ -37,6 +39,7 @@ import java.util.function.Consumer;
 public final class Committer {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long ANSWER_MILLIS = 10_000;
+  private static final long LOAD_APPLYING_MILLIS = 60_000;
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
   /** A catalog older than this is refreshed in the background, to learn of new followers. */
@@ -114,6 +117,37 @@ public final class Committer {
             });
   }
 
+  /**
+   * The version of the write that had this idempotency key, if any, once that can be acknowledged.
+   */
+  CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return ledger
+        .submit(new Command.Recall(idempotencyKey))
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.Duplicate first
+                    ? confirm(first).thenApply(OptionalLong::of)
+                    : CompletableFuture.completedFuture(OptionalLong.empty()));
+  }
+
+  /** The gateway of the first try may have died before it could confirm it. */
+  private CompletableFuture<Long> confirm(Outcome.Duplicate first) {
+    int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
+    return confirm(first.version(), shards, null, ANSWER_MILLIS);
+  }
+
+  private CompletableFuture<Long> confirm(
+      long version, int[] shards, @Nullable Layout layout, long answerMillis) {
+    // A voter waits only some seconds for a commit, and may take longer to apply a load.
+    long patienceMillis =
+        answerMillis > ANSWER_MILLIS
+            ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
+            : PATIENCE_MILLIS;
+    Majorities.Limits limits =
+        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS);
+    return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(layout);
+  }
+
   /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
   static HindsightException notApplied(Throwable failure) {
     HindsightException cause = HindsightException.of(failure);
@@ -126,6 +160,9 @@ public final class Committer {
         : new HindsightException(
             ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
   }
+
+  /** One id of a write, once it is staged. */
+  private record Round(Staging staging, Layout layout, Command.Commit command) {}
 
   /** One write. Its steps follow one another, so it needs no lock. */
   private final class Attempt {
@@ -159,7 +196,8 @@ public final class Committer {
 
     /** Repeats a step later, if the ledger certainly did not take it and there is time. */
     private boolean offersAgain(Throwable failure, Runnable step) {
-      if (HindsightException.of(failure).code() != ErrorCode.LEDGER_UNREACHABLE) {
+      ErrorCode code = HindsightException.of(failure).code();
+      if (code != ErrorCode.LEDGER_UNREACHABLE && code != ErrorCode.STORE_UNREACHABLE) {
         return false;
       }
       long now = timers.nowMillis();
@@ -190,7 +228,14 @@ public final class Committer {
       try {
         split = new SplitWrite(catalog, write);
         addition.accept(split);
-        staging = new Staging(network, timers, laggards, split, id, deadlineMillis, answerMillis);
+        staging =
+            new Staging(
+                network,
+                timers,
+                laggards,
+                split,
+                id,
+                new Majorities.Limits(deadlineMillis, answerMillis));
         admit(catalog.layout(), staging.stores());
       } catch (RuntimeException failure) {
         if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
@@ -206,7 +251,7 @@ public final class Committer {
           .whenComplete(
               (command, failure) -> {
                 if (failure == null) {
-                  submit(staging, command);
+                  submit(new Round(staging, split.layout(), command));
                 } else {
                   staging.discard();
                   retry(HindsightException.of(failure));
@@ -233,57 +278,60 @@ public final class Committer {
           List.copyOf(split.homeless()));
     }
 
-    private void submit(Staging staging, Command.Commit command) {
+    private void submit(Round round) {
       ledger
-          .submit(command)
+          .submit(round.command)
           .whenComplete(
               (outcome, failure) -> {
                 if (failure == null) {
-                  conclude(staging, outcome);
+                  conclude(round, outcome);
                   return;
                 }
-                if (offersAgain(failure, () -> submit(staging, command))) {
+                if (offersAgain(failure, () -> submit(round))) {
                   return;
                 }
                 HindsightException cause = HindsightException.of(failure);
                 if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
                     || cause.code() == ErrorCode.OVERLOADED) {
-                  staging.discard();
+                  round.staging.discard();
                   giveUp(cause);
                 } else {
-                  settle(staging, command.record().id(), cause);
+                  settle(round, cause);
                 }
               });
     }
 
     /** Makes an unknown outcome known, if the ledger can be reached after all. */
-    private void settle(Staging staging, WriteId id, HindsightException cause) {
+    private void settle(Round round, HindsightException cause) {
       ledger
-          .submit(new Command.Abort(id))
+          .submit(new Command.Abort(round.command.record().id()))
           .whenComplete(
               (outcome, _) -> {
                 if (outcome instanceof Outcome.Committed
                     || (outcome instanceof Outcome.Refused refused
                         && refused.reason() == Outcome.Reason.ABORTED)) {
-                  conclude(staging, outcome);
+                  conclude(round, outcome);
                 } else {
                   unknown(cause.getMessage());
                 }
               });
     }
 
-    private void conclude(Staging staging, Outcome outcome) {
+    private void conclude(Round round, Outcome outcome) {
+      Staging staging = round.staging;
       switch (outcome) {
         case Outcome.Committed commit -> {
           try {
             staging.announce(commit);
           } finally {
-            result.complete(commit.version());
+            endWith(
+                confirm(
+                    commit.version(), round.command.record().shards(), round.layout, answerMillis));
           }
         }
-        case Outcome.Duplicate(long version) -> {
+        case Outcome.Duplicate first -> {
           staging.discard();
-          result.complete(version);
+          endWith(confirm(first));
         }
         case Outcome.Refused(Outcome.Reason reason, String message) -> {
           staging.discard();
@@ -320,12 +368,23 @@ public final class Committer {
           .submit(new Command.Recall(write.idempotencyKey()))
           .whenComplete(
               (outcome, _) -> {
-                if (outcome instanceof Outcome.Duplicate(long version)) {
-                  result.complete(version);
+                if (outcome instanceof Outcome.Duplicate first) {
+                  endWith(confirm(first));
                 } else {
                   giveUp(cause);
                 }
               });
+    }
+
+    private void endWith(CompletableFuture<Long> confirmed) {
+      confirmed.whenComplete(
+          (version, failure) -> {
+            if (failure == null) {
+              result.complete(version);
+            } else {
+              result.completeExceptionally(failure);
+            }
+          });
     }
 
     private void giveUp(Throwable cause) {

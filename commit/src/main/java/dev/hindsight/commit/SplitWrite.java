@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -26,8 +27,8 @@ import java.util.function.BiConsumer;
 final class SplitWrite {
   private static final int MOST_COUNTS_RESET = 2000;
 
-  /** A shard, as placed in that catalog, and its batch. */
-  record Part(Shard shard, Batch batch) {}
+  /** A shard, as placed in that catalog, and its batch. See {@link ReplicaRequest.Stage}. */
+  record Part(Shard shard, Batch batch, long buildsOn) {}
 
   private static final class Draft {
     final List<Term> cleared = new ArrayList<>();
@@ -36,15 +37,17 @@ final class SplitWrite {
     final List<SegmentFile> subtracted = new ArrayList<>();
     final List<SegmentFile> added = new ArrayList<>();
 
-    Batch toBatch() {
+    Batch toBatch(String idempotencyKey) {
       Encoder change = new Encoder(256);
       Change.of(cleared, deletes, inserts).encode(change);
-      return new Batch(change.toBytes(), subtracted, added);
+      return new Batch(change.toBytes(), subtracted, added, idempotencyKey);
     }
   }
 
   private final Catalog catalog;
   private final Layout layout;
+  private final boolean conditional;
+  private final String idempotencyKey;
   private final CommitRecordBuilder record = CommitRecord.builder();
   private final Map<Integer, Draft> drafts = new TreeMap<>();
   private final Set<Term> homeless = new LinkedHashSet<>();
@@ -52,6 +55,8 @@ final class SplitWrite {
   SplitWrite(Catalog catalog, Write write) {
     this.catalog = catalog;
     layout = catalog.layout();
+    conditional = write.reads() != null;
+    idempotencyKey = write.idempotencyKey();
     Homes homes = new Homes(catalog, write);
     homes.assigned().forEach(record::graph);
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
@@ -144,7 +149,13 @@ final class SplitWrite {
   /** In the order of the record's shards. */
   List<Part> parts() {
     List<Part> parts = new ArrayList<>(drafts.size());
-    drafts.forEach((shard, draft) -> parts.add(new Part(layout.shard(shard), draft.toBatch())));
+    drafts.forEach(
+        (shard, draft) ->
+            parts.add(
+                new Part(
+                    layout.shard(shard),
+                    draft.toBatch(idempotencyKey),
+                    conditional ? catalog.lastCommit(shard) : 0)));
     return parts;
   }
 

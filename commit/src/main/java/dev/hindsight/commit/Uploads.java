@@ -82,7 +82,7 @@ final class Uploads {
                 majority.completeExceptionally(
                     failure.getCause() instanceof UncheckedIOException own
                         ? own
-                        : Staging.noMajority(layout, shard, HindsightException.of(failure)));
+                        : Majorities.noMajority(layout, shard, HindsightException.of(failure)));
               }
             });
       }

@@ -5,6 +5,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes to a cluster. One writer serves a whole process and all its threads. */
@@ -45,6 +46,14 @@ public final class Writer implements AutoCloseable {
     }
     return beginLoad(write.withoutQuads())
         .thenComposeAsync(load -> feed(load, write), workshop.waiters());
+  }
+
+  /**
+   * The version of an earlier write with this idempotency key, if there is one. It fails like
+   * {@link #write}.
+   */
+  public CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return committer.recall(idempotencyKey);
   }
 
   private static CompletableFuture<Long> feed(BulkLoad load, Write write) {

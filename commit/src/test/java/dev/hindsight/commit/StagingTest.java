@@ -48,8 +48,7 @@ class StagingTest {
             new Laggards(),
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
-            0,
-            answerMillis)
+            new Majorities.Limits(0, answerMillis))
         .start();
 
     assertEquals(List.of(answerMillis), network.timeoutsMillis());

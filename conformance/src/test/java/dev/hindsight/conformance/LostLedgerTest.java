@@ -25,6 +25,7 @@ class LostLedgerTest {
       cluster.command("start", "node-2");
       assertTrue(
           succeeds("cluster", "ledger-status", "--dir", local.folder()).contains("unreachable"));
+      failsWith("no store", "cluster", "ledger-waive", "b", "--dir", local.folder());
       cluster.command("ledger-override");
       cluster.command("up");
       succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'two' }");

@@ -168,10 +168,7 @@ public final class FaultsCommand implements Callable<Integer> {
           possible.containsKey(name),
           "'%s' is not one of %s; --loop-disks, --faketime and --nodes 0 add more"
               .formatted(name, possible.keySet()));
-      // Beyond the fault model, so only on request.
-      if (faults != null || possible.get(name) != Fault.LOST_LEDGER) {
-        kinds.add(possible.get(name));
-      }
+      kinds.add(possible.get(name));
     }
     return kinds;
   }

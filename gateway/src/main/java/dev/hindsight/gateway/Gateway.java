@@ -83,7 +83,6 @@ public final class Gateway implements AutoCloseable {
     Backend backend =
         new Backend(
             ledger,
-            readiness::confirmBlank,
             results,
             headStart,
             learner::predictedMicros,

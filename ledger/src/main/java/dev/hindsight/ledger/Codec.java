@@ -36,8 +36,10 @@ final class Codec {
               Layout layout,
               List<Command.Tail> tails,
               CommitRecord contents,
-              List<Change.Setting> settings) -> {
-        out.number(10)
+              List<Change.Setting> settings,
+              List<Command.UsedKey> keys) -> {
+        out.number(11)
+            .list(keys, (_, key) -> key.encode(out))
             .list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
         layout.encode(out.fixed(nonce));
         out.list(
@@ -60,21 +62,28 @@ final class Codec {
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
       case 5 -> new Command.Tick();
       case 6 -> new Command.Open(Layout.decode(in));
-      case 7 -> restore(List.of(), in);
+      case 7 -> restore(List.of(), List.of(), in);
       case 8 -> new Command.Recall(in.string());
       case 9 -> commit(in);
-      case 10 -> restore(in.list(_ -> new Change.Setting(in.string(), in.string())), in);
+      case 10 -> restore(List.of(), settings(in), in);
+      case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
       default -> throw Decoder.malformed("unknown ledger command");
     };
   }
 
-  private static Command.Restore restore(List<Change.Setting> settings, Decoder in) {
+  private static List<Change.Setting> settings(Decoder in) {
+    return in.list(_ -> new Change.Setting(in.string(), in.string()));
+  }
+
+  private static Command.Restore restore(
+      List<Command.UsedKey> keys, List<Change.Setting> settings, Decoder in) {
     return new Command.Restore(
         in.fixed(),
         Layout.decode(in),
         in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
         CommitRecord.decode(in),
-        settings);
+        settings,
+        keys);
   }
 
   private static void commit(Encoder out, Command.Commit commit) {
@@ -110,9 +119,10 @@ final class Codec {
     return switch (outcome) {
       case Outcome.Committed(long version, List<Long> previous) ->
           out.number(0).number(version).list(previous, Encoder::number);
-      case Outcome.Duplicate(long version) -> out.number(1).number(version);
-      case Outcome.Incarnation(long incarnation, long lastCommit) ->
-          out.number(2).number(incarnation).number(lastCommit);
+      case Outcome.Duplicate(long version, List<Integer> shards) ->
+          out.number(1).number(version).list(shards, (_, shard) -> out.number(shard));
+      case Outcome.Incarnation(long incarnation, long lastCommit, long floor) ->
+          out.number(2).number(incarnation).number(lastCommit).number(floor);
       case Outcome.Done _ -> out.number(3);
       case Outcome.Refused(Outcome.Reason reason, String message) ->
           out.number(4).number(reason.ordinal()).string(message);
@@ -122,8 +132,8 @@ final class Codec {
   static Outcome outcome(Decoder in) {
     return switch (in.natural()) {
       case 0 -> new Outcome.Committed(in.number(), in.list(Decoder::number));
-      case 1 -> new Outcome.Duplicate(in.number());
-      case 2 -> new Outcome.Incarnation(in.number(), in.number());
+      case 1 -> new Outcome.Duplicate(in.number(), in.list(Decoder::natural));
+      case 2 -> new Outcome.Incarnation(in.number(), in.number(), in.number());
       case 3 -> new Outcome.Done();
       case 4 -> new Outcome.Refused(in.oneOf(REASONS), in.string());
       default -> throw Decoder.malformed("unknown ledger outcome");

@@ -5,6 +5,8 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -95,14 +97,27 @@ public sealed interface Command {
    * @param layout the newest that any replica knows; taken if it is newer than the ledger's
    * @param contents a superset of the graphs, predicates and namespaces that lost commits added
    * @param settings if there are any, they take the place of all the ledger's
+   * @param keys of commits that may have been lost, oldest first
    */
   record Restore(
       long nonce,
       Layout layout,
       List<Tail> tails,
       CommitRecord contents,
-      List<Change.Setting> settings)
+      List<Change.Setting> settings,
+      List<UsedKey> keys)
       implements Command {}
+
+  /** An idempotency key as in {@link Commit}, and the version that its write got. */
+  record UsedKey(String key, long version) {
+    public void encode(Encoder out) {
+      out.string(key).number(version);
+    }
+
+    public static UsedKey decode(Decoder in) {
+      return new UsedKey(in.string(), in.number());
+    }
+  }
 
   /** The end of a shard's history as its replicas know it: a version applied, then more commits. */
   record Tail(int shard, long base, List<ShardCommits.Link> links) {}

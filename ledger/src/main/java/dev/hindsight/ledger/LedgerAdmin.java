@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 /**
  * An operator's commands to the members themselves, for when the ledger will not start. They block.
  *
- * <p>Both need a majority of the members to be running; a lost one is started on an empty folder.
- * Both skip many versions, so that no version is ever used for two different writes.
+ * <p>All need a majority of the members to be running; a lost one is started on an empty folder.
+ * All skip many versions, so that no version is ever used for two different writes.
  */
 public final class LedgerAdmin {
   static final String NOT_RESTORED = "not restored: ";
@@ -33,14 +33,23 @@ public final class LedgerAdmin {
   private static final long POLL_MILLIS = 100;
   private static final int POLLS = 600;
 
+  /** They travel in one command. */
+  private static final int MOST_KEYS = 50_000;
+
   /**
    * What one replica holds.
    *
    * @param applied the last commit that it has applied
-   * @param recent as many of its applied commits as it remembers
+   * @param recent those of its applied commits that some replica still has staged
    * @param staged the writes whose batches it holds and has not applied
+   * @param keys the idempotency keys of its last commits
    */
-  public record ReplicaReport(int shard, long applied, List<Link> recent, Set<WriteId> staged) {}
+  public record ReplicaReport(
+      int shard,
+      long applied,
+      List<Link> recent,
+      Set<WriteId> staged,
+      List<Command.UsedKey> keys) {}
 
   private final Members members;
 
@@ -54,11 +63,13 @@ public final class LedgerAdmin {
   }
 
   /**
-   * Resumes from the best log among the running members, without waiting for the rest. That loses
-   * commits if one of them has lost data and only an absent member has it.
+   * Resumes from the best log among the running members, without waiting for the rest. The replicas
+   * must still confirm it.
+   *
+   * @param goneStores those whose replicas are not waited for, at this start
    */
-  public void override() {
-    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder(), List.of());
+  public void override(Set<String> goneStores) {
+    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder(), List.of(), goneStores);
   }
 
   /**
@@ -73,20 +84,10 @@ public final class LedgerAdmin {
       Layout layout,
       List<ReplicaReport> replicas,
       CommitRecordBuilder contents,
-      List<Change.Setting> settings) {
-    List<MemberStatus> before = statuses();
-    if (before.size() < members.majority()) {
-      throw new HindsightException(
-          ErrorCode.LEDGER_UNREACHABLE,
-          "%d of the ledger's members %s must run, and %d do; start a lost one on an empty folder"
-              .formatted(members.majority(), members.names(), before.size()));
-    }
-    if (isWorking(before) && !isBehind(before, replicas)) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT, "the ledger is working, and is left as it is");
-    }
+      List<Change.Setting> settings,
+      Set<String> goneStores) {
     List<String> present =
-        before.stream()
+        requireStopped(replicas).stream()
             .sorted(Comparator.comparing(MemberStatus::log).reversed())
             .map(MemberStatus::name)
             .toList();
@@ -96,9 +97,16 @@ public final class LedgerAdmin {
             layout,
             tails(replicas),
             contents.build(new WriteId(0, 0, 0)),
-            settings);
+            settings,
+            newestKeys(replicas));
     byte[] request =
-        Codec.command(Request.OVERRIDE.begin().list(present, Encoder::string), restore).toBytes();
+        Codec.command(
+                Request.OVERRIDE
+                    .begin()
+                    .list(present, Encoder::string)
+                    .list(goneStores, Encoder::string),
+                restore)
+            .toBytes();
     present.forEach(member -> Fiber.await(members.call(member, request, CALL_TIMEOUT_MILLIS)));
     List<MemberStatus> now = List.of();
     for (int poll = 0;
@@ -118,14 +126,39 @@ public final class LedgerAdmin {
                 .collect(Collectors.joining("; ")));
   }
 
-  private boolean isWorking(List<MemberStatus> statuses) {
-    return statuses.stream().filter(MemberStatus::trusted).count() >= members.majority();
+  /**
+   * Gives the members that run. Fails unless they are a majority, and yet do not work or lack what
+   * these replicas have applied.
+   */
+  public List<MemberStatus> requireStopped(List<ReplicaReport> replicas) {
+    List<MemberStatus> running = statuses();
+    if (running.size() < members.majority()) {
+      throw new HindsightException(
+          ErrorCode.LEDGER_UNREACHABLE,
+          "%d of the ledger's members %s must run, and %d do; start a lost one on an empty folder"
+              .formatted(members.majority(), members.names(), running.size()));
+    }
+    long version = running.stream().mapToLong(MemberStatus::version).max().orElseThrow();
+    if (isWorking(running) && replicas.stream().allMatch(replica -> replica.applied <= version)) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "the ledger is working, and is left as it is");
+    }
+    return running;
   }
 
-  /** As when every member was lost, and they have formed a new, empty ledger. */
-  private static boolean isBehind(List<MemberStatus> statuses, List<ReplicaReport> replicas) {
-    long version = statuses.stream().mapToLong(MemberStatus::version).max().orElseThrow();
-    return replicas.stream().anyMatch(replica -> replica.applied > version);
+  private boolean isWorking(List<MemberStatus> statuses) {
+    return statuses.stream().filter(status -> status.trusted() && status.confirmed()).count()
+        >= members.majority();
+  }
+
+  private static List<Command.UsedKey> newestKeys(List<ReplicaReport> replicas) {
+    return replicas.stream()
+        .flatMap(replica -> replica.keys.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(Command.UsedKey::version).reversed())
+        .limit(MOST_KEYS)
+        .toList()
+        .reversed();
   }
 
   /** A write that one shard has applied is committed on each shard that still has it staged. */

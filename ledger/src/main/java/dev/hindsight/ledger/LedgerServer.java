@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,18 +21,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a ledger member in a folder. Its thread takes the member through a suspect start, and
- * through another whenever Ratis fails, setting aside a folder that will not open.
+ * through another whenever Ratis fails, setting aside a folder that is proven to be corrupt.
  */
 public final class LedgerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
   private static final long JOIN_STEP_MILLIS = 20;
   private static final long STEP_MILLIS = 250;
   private static final int QUICK_JOIN_STEPS = 500;
+  private static final int TRIES_BEFORE_SETTING_ASIDE = 2;
   private static final long RESTART_MILLIS = 1_000;
 
   private final Members members;
   private final MemberFolder folder;
   private final Layout firstLayout;
+  private final Witnesses witnesses;
   private final long entriesPerSnapshot;
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final AtomicReference<Member.@Nullable Waiver> waiver = new AtomicReference<>();
@@ -41,7 +44,12 @@ public final class LedgerServer implements AutoCloseable {
   private volatile boolean closed;
 
   private LedgerServer(
-      Members members, MemberFolder folder, Layout firstLayout, long entriesPerSnapshot) {
+      Members members,
+      MemberFolder folder,
+      Layout firstLayout,
+      Witnesses witnesses,
+      long entriesPerSnapshot) {
+    this.witnesses = witnesses;
     this.members = members;
     this.folder = folder;
     this.firstLayout = firstLayout;
@@ -55,12 +63,13 @@ public final class LedgerServer implements AutoCloseable {
    * @param firstLayout used only by a ledger that has never run
    */
   public static LedgerServer start(
-      Path folder, List<String> members, Network network, Layout firstLayout) {
+      Path folder, List<String> members, Network network, Layout firstLayout, Witnesses witnesses) {
     return start(
         folder,
         members,
         network,
         firstLayout,
+        witnesses,
         RaftSettings.ENTRIES_PER_SNAPSHOT,
         MemberFolder.Room.OF_DISK);
   }
@@ -70,6 +79,7 @@ public final class LedgerServer implements AutoCloseable {
       List<String> members,
       Network network,
       Layout firstLayout,
+      Witnesses witnesses,
       long entriesPerSnapshot,
       MemberFolder.Room room) {
     if (!members.contains(network.self())) {
@@ -82,6 +92,7 @@ public final class LedgerServer implements AutoCloseable {
               new Members(network, members),
               new MemberFolder(folder, room),
               firstLayout,
+              witnesses,
               entriesPerSnapshot);
       network.serve(Service.LEDGER, server::handle);
       server.thread.start();
@@ -92,7 +103,7 @@ public final class LedgerServer implements AutoCloseable {
     }
   }
 
-  /** Completes when the member first votes and answers. */
+  /** Completes when the member first votes. It answers once the replicas have confirmed it. */
   public CompletableFuture<@Nullable Void> ready() {
     return ready;
   }
@@ -116,7 +127,11 @@ public final class LedgerServer implements AutoCloseable {
     Decoder in = new Decoder(request);
     Request kind = Request.of(in);
     if (kind == Request.OVERRIDE) {
-      waiver.set(new Member.Waiver(in.list(Decoder::string), (Command.Restore) Codec.command(in)));
+      waiver.set(
+          new Member.Waiver(
+              in.list(Decoder::string),
+              Set.copyOf(in.list(Decoder::string)),
+              (Command.Restore) Codec.command(in)));
       nudges.release();
       return CompletableFuture.completedFuture(new byte[0]);
     }
@@ -138,19 +153,30 @@ public final class LedgerServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Ratis reports a failing disk and a corrupt folder alike. So corruption counts as proven only if
+   * two tries in a row fail, neither with an error of the system, and the disk works before and
+   * after.
+   */
   private Member open(Member.@Nullable Waiver granted) throws IOException {
-    boolean hadRoom = folder.hasRoom();
-    try {
-      return new Member(members, folder, firstLayout, granted, entriesPerSnapshot);
-    } catch (IOException | RuntimeException failure) {
-      if (!hadRoom || !folder.hasRoom()) {
-        throw new IOException("the ledger's disk is full", failure);
+    for (int failures = 0; ; ) {
+      boolean wasWritable = folder.isWritable();
+      try {
+        return new Member(members, folder, firstLayout, witnesses, granted, entriesPerSnapshot);
+      } catch (IOException | RuntimeException failure) {
+        if (!wasWritable
+            || !folder.isWritable()
+            || MemberFolder.isOfTheSystem(failure)
+            || failures > TRIES_BEFORE_SETTING_ASIDE) {
+          throw new IOException("the ledger's disk is full or failing", failure);
+        }
+        if (++failures >= TRIES_BEFORE_SETTING_ASIDE) {
+          LOG.warn(
+              "The ledger's folder is damaged; it is set aside and copied anew from the other members: {}",
+              HindsightException.of(failure).getMessage());
+          folder.setAside();
+        }
       }
-      LOG.warn(
-          "The ledger's folder is damaged; it is set aside and copied anew from the other members: {}",
-          HindsightException.of(failure).getMessage());
-      folder.setAside();
-      return new Member(members, folder, firstLayout, granted, entriesPerSnapshot);
     }
   }
 
@@ -167,13 +193,14 @@ public final class LedgerServer implements AutoCloseable {
         }
         if (life.isTrusted()) {
           ready.complete(null);
+          life.confirm();
           life.tend();
         }
         if (!life.state().equals(logged)) {
           logged = life.state();
           LOG.info("The ledger member {} is {}", members.self(), logged);
         }
-        rest(life.isTrusted() || step > QUICK_JOIN_STEPS ? STEP_MILLIS : JOIN_STEP_MILLIS);
+        rest(life.isReady() || step > QUICK_JOIN_STEPS ? STEP_MILLIS : JOIN_STEP_MILLIS);
       }
     } finally {
       member = null;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's state machine. It has no clock, randomness or I/O: the same commands in the same
@@ -87,7 +88,7 @@ public final class LedgerState {
       case Command.Abort(WriteId id) ->
           once(id, () -> abort(id, new Refused(Reason.ABORTED, "the write was given up")));
       case Command.Amend(WriteId id, Change change) -> once(id, () -> amend(id, change));
-      case Command.Recall(String key) -> Objects.requireNonNullElse(settled.outcome(key), DONE);
+      case Command.Recall(String key) -> Objects.requireNonNullElse(recall(key), DONE);
       case Command.Incarnate incarnate -> incarnate(incarnate);
       case Command.Applied(Command.Holder replica, long version) -> applied(replica, version);
       case Command.Restore restore -> restore(restore);
@@ -115,9 +116,22 @@ public final class LedgerState {
         : firstTime.get();
   }
 
+  private @Nullable Outcome recall(String key) {
+    Outcome earlier = settled.outcome(key);
+    if (!(earlier instanceof Outcome.Duplicate(long version, _))) {
+      return earlier;
+    }
+    return new Outcome.Duplicate(
+        version,
+        catalog.layout().shards().stream()
+            .filter(shard -> histories.get(shard.id()).isUnconfirmed(shard, version))
+            .map(Shard::id)
+            .toList());
+  }
+
   private Outcome commit(Command.Commit commit, long mostContentBytes) {
     CommitRecord record = commit.record();
-    Outcome earlier = settled.outcome(commit.idempotencyKey());
+    Outcome earlier = recall(commit.idempotencyKey());
     if (earlier != null) {
       return earlier;
     }
@@ -266,14 +280,14 @@ public final class LedgerState {
     long incarnation = history.incarnate(command.node(), command.nonce(), ++lastIncarnation);
     return incarnation == 0
         ? superseded(command.node())
-        : new Outcome.Incarnation(incarnation, history.lastCommit());
+        : new Outcome.Incarnation(incarnation, history.lastCommit(), settled.floor());
   }
 
   private Outcome applied(Command.Holder replica, long version) {
     if (!exists(replica.shard()) || !histories.get(replica.shard()).isCurrent(replica)) {
       return superseded(replica.node());
     }
-    if (version > catalog.version()) {
+    if (version > histories.get(replica.shard()).lastCommit()) {
       histories.get(replica.shard()).ahead().add(replica.node());
       return invalid(
           replica.node() + " has applied version " + version + ", which the ledger lacks");
@@ -318,6 +332,7 @@ public final class LedgerState {
     // Incarnations rise far more slowly than versions skip, even if every member was lost.
     lastIncarnation = Math.max(lastIncarnation + RESTORE_GAP, catalog.version());
     lastRestoreNonce = restore.nonce();
+    restore.keys().forEach(used -> settled.used(used.key(), used.version()));
     settled.raiseFloor(catalog.version());
     recent.changeEverything(catalog.version());
     return DONE;

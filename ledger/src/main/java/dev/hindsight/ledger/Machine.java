@@ -1,5 +1,7 @@
 package dev.hindsight.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -48,10 +51,12 @@ final class Machine extends BaseStateMachine {
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private volatile Runnable onAdvance = () -> {};
 
+  private final MemberFolder folder;
   private final Runnable onLogFailure;
   private long restUntilNanos = System.nanoTime();
 
-  Machine(Runnable onLogFailure) {
+  Machine(MemberFolder folder, Runnable onLogFailure) {
+    this.folder = folder;
     this.onLogFailure = onLogFailure;
   }
 
@@ -107,6 +112,7 @@ final class Machine extends BaseStateMachine {
       state = MemberFolder.readSnapshot(file);
       // Ratis does not sync a snapshot that it has received.
       Folders.sync(file);
+      Folders.sync(requireNonNull(file.getParent()));
       latestSnapshot = snapshot;
       setLastAppliedTermIndex(snapshot.getTermIndex());
       publish();
@@ -116,6 +122,7 @@ final class Machine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    syncNamesIfLeading(transaction);
     LogEntryProto entry = transaction.getLogEntry();
     List<Command> commands =
         new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
@@ -128,6 +135,17 @@ final class Machine extends BaseStateMachine {
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(UnsafeByteOperations.unsafeWrap(reply.toBytes())));
+  }
+
+  /** A leader counts its own log towards a commit. Followers sync before they acknowledge. */
+  private void syncNamesIfLeading(TransactionContext transaction) {
+    try {
+      if (transaction.getServerRole() == RaftPeerRole.LEADER) {
+        folder.syncNames();
+      }
+    } catch (IOException failure) {
+      onLogFailure.run();
+    }
   }
 
   private Outcome execute(Command command) {

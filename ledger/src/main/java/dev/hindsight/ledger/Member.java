@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,8 +35,10 @@ import org.slf4j.LoggerFactory;
  * loops; everything else is called by {@link LedgerServer}'s thread.
  */
 final class Member implements AutoCloseable {
-  /** An operator's leave to start with these members alone. */
-  record Waiver(List<String> present, Command.Restore restore) {}
+  /**
+   * An operator's leave to start with these members alone, and without a word from these stores.
+   */
+  record Waiver(List<String> present, Set<String> stores, Command.Restore restore) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final RaftGroupId GROUP =
@@ -64,9 +67,15 @@ final class Member implements AutoCloseable {
   private final RaftReceiver receiver;
   private final Proposer proposer;
   private final Pulse pulse;
+  private final RollCall rollCall;
   private volatile boolean damaged;
   private volatile boolean trusted;
   private volatile boolean cutOff;
+
+  /** Why it takes no reads or writes yet, though it may be trusted. */
+  private volatile @Nullable HindsightException unconfirmed =
+      new HindsightException(ErrorCode.NOT_READY, "the replicas to confirm the ledger");
+
   private volatile boolean lostCommits;
   private volatile @Nullable String refusal;
   private @Nullable CompletableFuture<Receipt> barrier;
@@ -77,6 +86,7 @@ final class Member implements AutoCloseable {
       Members members,
       MemberFolder folder,
       Layout firstLayout,
+      Witnesses witnesses,
       @Nullable Waiver waiver,
       long entriesPerSnapshot)
       throws IOException {
@@ -86,7 +96,8 @@ final class Member implements AutoCloseable {
     restore = waiver == null ? null : waiver.restore;
     this.firstLayout = firstLayout;
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
-    machine = new Machine(gate::fail);
+    rollCall = new RollCall(witnesses, waiver == null ? Set.of() : waiver.stores);
+    machine = new Machine(folder, gate::fail);
     reads = new ReadService(machine);
     Parameters parameters = new Parameters();
     RaftSender sender = new RaftSender(members, gate);
@@ -109,6 +120,7 @@ final class Member implements AutoCloseable {
       server.start();
       raft = server.getDivision(GROUP);
       requireNoGap();
+      folder.syncNames();
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -131,7 +143,7 @@ final class Member implements AutoCloseable {
 
   CompletableFuture<byte[]> handle(Request kind, Decoder in, byte[] request) {
     return switch (kind) {
-      case READ -> answering(!lostCommits).read(in);
+      case READ -> confirmed().read(in);
       case COMMITS -> answering(!cutOff).commits(in);
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {
@@ -151,6 +163,15 @@ final class Member implements AutoCloseable {
     return reads;
   }
 
+  private ReadService confirmed() {
+    HindsightException objection = unconfirmed;
+    if (trusted && objection != null && objection.code() == ErrorCode.STORE_UNREACHABLE) {
+      throw new HindsightException(
+          objection.code(), "the ledger has started again, and is " + state());
+    }
+    return answering(isReady());
+  }
+
   private CompletableFuture<byte[]> submit(Decoder in, byte[] request) {
     if (!raft.getInfo().isLeaderReady() || hasFailed() || pulse.isHandingOver()) {
       throw notReady(trusted ? "does not lead the ledger" : "is " + state());
@@ -160,7 +181,7 @@ final class Member implements AutoCloseable {
     if (request.length > RemoteLedger.MAX_COMMAND_BYTES) {
       throw Decoder.malformed("a command is too long");
     }
-    if (!trusted && !isBarrier(commands)) {
+    if ((!trusted || unconfirmed != null) && !isBarrier(commands)) {
       throw notReady("is " + state());
     }
     return commands.isEmpty()
@@ -180,7 +201,7 @@ final class Member implements AutoCloseable {
 
   /** One whose log has failed goes on answering readers for as long as it could not start again. */
   boolean isAlive() throws IOException {
-    return hasFailed() ? !folder.hasRoom() : raft.getInfo().isAlive();
+    return hasFailed() ? !folder.isWritable() : raft.getInfo().isAlive();
   }
 
   private boolean hasFailed() {
@@ -192,7 +213,7 @@ final class Member implements AutoCloseable {
   }
 
   boolean isReady() {
-    return trusted && !lostCommits;
+    return trusted && unconfirmed == null && !lostCommits;
   }
 
   String state() {
@@ -201,6 +222,10 @@ final class Member implements AutoCloseable {
     }
     if (!trusted || hasFailed()) {
       return "waiting for " + gate.waitingFor();
+    }
+    HindsightException objection = unconfirmed;
+    if (objection != null) {
+      return "waiting for " + objection.getMessage();
     }
     if (lostCommits) {
       return "waiting for a rebuild: replicas hold commits that the ledger has lost";
@@ -221,6 +246,7 @@ final class Member implements AutoCloseable {
         members.self(),
         life,
         trusted && !hasFailed(),
+        isReady(),
         damaged,
         Objects.toString(raft.getInfo().getLeaderId(), ""),
         raft.getInfo().getCurrentTerm(),
@@ -267,6 +293,20 @@ final class Member implements AutoCloseable {
             BARRIER_LIMIT_MILLIS,
             Receipt::decode)
         .run();
+  }
+
+  /**
+   * One step towards taking reads and writes. A majority that has run on without this member has
+   * brought it up to date, and only after a cold start are the replicas asked.
+   */
+  void confirm() {
+    if (unconfirmed != null) {
+      long vouching =
+          members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS).stream()
+              .filter(other -> other.trusted() && other.confirmed())
+              .count();
+      unconfirmed = vouching >= members.majority() ? null : rollCall.objection(machine.catalog());
+    }
   }
 
   /** A trusted member's chores. */

@@ -2,22 +2,25 @@ package dev.hindsight.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Checksums;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.SealedFile;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
@@ -31,12 +34,11 @@ import org.apache.ratis.util.FileUtils;
  * lock       held while a process uses the folder
  * </pre>
  *
- * <p>A snapshot is "hindsight-ledger" as a string, a format number, the state, and a CRC-32C of all
- * that in eight bytes.
+ * <p>A snapshot is a {@link SealedFile}.
  */
 final class MemberFolder implements AutoCloseable {
   private static final int FORMAT = 1;
-  private static final String SNAPSHOT_MARKER = "hindsight-ledger";
+  private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", FORMAT);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
   private static final long LEAST_ROOM_BYTES = 2 << 20;
@@ -52,12 +54,14 @@ final class MemberFolder implements AutoCloseable {
   private final Path damaged;
   private final FileChannel lock;
   private final Room room;
+  private List<Path> logFolders = List.of();
+  private List<Path> syncedNames = List.of();
 
   MemberFolder(Path folder, Room room) throws IOException {
     this.room = room;
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
-    Files.createDirectories(folder);
+    Folders.create(folder);
     try (Stream<Path> entries = Files.list(folder)) {
       if (entries.anyMatch(
           entry -> entry.getFileName().toString().matches("raft-\\d+") && !entry.equals(raft))) {
@@ -88,7 +92,10 @@ final class MemberFolder implements AutoCloseable {
    * members, and its digests of snapshots, which have checksums of their own. Ratis does not delete
    * a snapshot that lacks a digest, nor one that was half written, so that is done here.
    */
-  Path raft() throws IOException {
+  synchronized Path raft() throws IOException {
+    logFolders = List.of();
+    syncedNames = List.of();
+    rewriteOpenLog();
     for (Path file : find("raft-meta\\.conf|.*\\.md5|snapshot\\..*\\.tmp")) {
       Files.delete(file);
     }
@@ -116,8 +123,68 @@ final class MemberFolder implements AutoCloseable {
     }
   }
 
-  boolean hasRoom() throws IOException {
-    return room.bytes(requireNonNull(raft.getParent())) >= LEAST_ROOM_BYTES;
+  /** Whether the disk has room, and takes a write and a sync just now. */
+  boolean isWritable() {
+    try {
+      if (room.bytes(requireNonNull(raft.getParent())) < LEAST_ROOM_BYTES) {
+        return false;
+      }
+      Folders.write(lock, new byte[1], 0);
+      lock.force(true);
+      return true;
+    } catch (IOException failing) {
+      return false;
+    }
+  }
+
+  /** Whether the operating system refused a call, which says nothing about what the files hold. */
+  static boolean isOfTheSystem(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof IOException
+                    && !(cause instanceof NoSuchFileException)
+                    && !(cause instanceof FileNotFoundException)
+                    && (cause instanceof FileSystemException
+                        || Arrays.stream(cause.getStackTrace())
+                            .limit(1)
+                            .anyMatch(StackTraceElement::isNativeMethod)));
+  }
+
+  /**
+   * Ratis syncs a log file's content, but not its folder when it makes or renames one. This does,
+   * if there are new names. It is called before an entry is acknowledged or applied.
+   */
+  synchronized void syncNames() throws IOException {
+    if (logFolders.isEmpty()) {
+      logFolders = find("current");
+      for (Path folder : find("raft-\\d+|[0-9a-f-]{36}|sm")) {
+        Folders.sync(folder);
+      }
+      Folders.sync(requireNonNull(raft.getParent()));
+    }
+    for (Path folder : logFolders) {
+      List<Path> names = Folders.list(folder);
+      if (!names.equals(syncedNames)) {
+        Folders.sync(folder);
+        syncedNames = names;
+      }
+    }
+  }
+
+  /**
+   * After a failed sync the kernel may show bytes that it will never write, and a killed process
+   * leaves some that it has not written yet. Both are about to count as durable.
+   */
+  private void rewriteOpenLog() throws IOException {
+    for (Path log : find("log_inprogress_\\d+")) {
+      Path copy = raft.resolveSibling("log.tmp");
+      if (Files.isRegularFile(log) && room.bytes(raft) >= Files.size(log) + LEAST_ROOM_BYTES) {
+        Files.copy(log, copy, StandardCopyOption.REPLACE_EXISTING);
+        Folders.sync(copy);
+        Files.move(copy, log, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
   }
 
   boolean isDamaged() {
@@ -130,6 +197,7 @@ final class MemberFolder implements AutoCloseable {
       FileUtils.deleteFully(raft);
     } else {
       Files.move(raft, damaged);
+      Folders.sync(requireNonNull(raft.getParent()));
     }
   }
 
@@ -140,36 +208,12 @@ final class MemberFolder implements AutoCloseable {
   }
 
   static void writeSnapshot(Path file, LedgerState state) throws IOException {
-    Encoder out = new Encoder(1 << 20).string(SNAPSHOT_MARKER).number(FORMAT);
-    state.encode(out);
-    out.fixed(checksum(out.array(), out.size()));
     // Ratis' own atomic stream would put the file in place even after a failed write.
-    Path part = file.resolveSibling(file.getFileName() + ".tmp");
-    try {
-      Files.write(part, out.toBytes());
-      Folders.sync(part);
-      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(part);
-    }
-    Folders.sync(requireNonNull(file.getParent()));
+    SNAPSHOT.write(file, state::encode);
   }
 
   static LedgerState readSnapshot(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    int length = bytes.length - Long.BYTES;
-    Decoder in = new Decoder(bytes, 0, length);
-    if (length < 0
-        || new Decoder(bytes, length, Long.BYTES).fixed() != checksum(bytes, length)
-        || !in.string().equals(SNAPSHOT_MARKER)
-        || in.number() != FORMAT) {
-      throw new IOException(file + " is not an intact ledger snapshot of format " + FORMAT);
-    }
-    return LedgerState.decode(in);
-  }
-
-  private static long checksum(byte[] bytes, int length) {
-    return Integer.toUnsignedLong(Checksums.of(bytes, length));
+    return LedgerState.decode(SNAPSHOT.read(file));
   }
 
   @Override

@@ -7,7 +7,8 @@ import dev.hindsight.core.Encoder;
  * What a ledger member says of itself.
  *
  * @param life random, and new at each start or repair
- * @param trusted whether it has caught up since then, and so votes and answers
+ * @param trusted whether it has caught up since then, and so votes
+ * @param confirmed whether the replicas bear it out, so that it takes reads and writes
  * @param damaged whether it set its folder aside and has not caught up since
  * @param leader whom it takes for the leader, or the empty string
  * @param version the last that it has applied
@@ -17,6 +18,7 @@ public record MemberStatus(
     String name,
     long life,
     boolean trusted,
+    boolean confirmed,
     boolean damaged,
     String leader,
     long term,
@@ -38,6 +40,7 @@ public record MemberStatus(
         .string(name)
         .fixed(life)
         .bool(trusted)
+        .bool(confirmed)
         .bool(damaged)
         .string(leader)
         .number(term)
@@ -52,6 +55,7 @@ public record MemberStatus(
     return new MemberStatus(
         in.string(),
         in.fixed(),
+        in.bool(),
         in.bool(),
         in.bool(),
         in.string(),

@@ -12,11 +12,24 @@ public sealed interface Outcome {
    */
   record Committed(long version, List<Long> previous) implements Outcome {}
 
-  /** Another write with the same idempotency key has this version. This one will never commit. */
-  record Duplicate(long version) implements Outcome {}
+  /**
+   * Another write with the same idempotency key has this version. This one will never commit.
+   *
+   * @param unconfirmedShards those of its shards of which no majority has reported applying it
+   */
+  record Duplicate(long version, List<Integer> unconfirmedShards) implements Outcome {
+    public Duplicate(long version) {
+      this(version, List.of());
+    }
+  }
 
-  /** The replica must apply its shard's commits up to {@code lastCommit} before it answers. */
-  record Incarnation(long incarnation, long lastCommit) implements Outcome {}
+  /**
+   * The replica must apply its shard's commits up to {@code lastCommit} before it answers.
+   *
+   * @param floor a gateway's word on a version below this may stem from a ledger that was lost
+   *     since
+   */
+  record Incarnation(long incarnation, long lastCommit, long floor) implements Outcome {}
 
   record Done() implements Outcome {}
 

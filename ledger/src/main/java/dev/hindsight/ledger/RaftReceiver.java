@@ -123,12 +123,22 @@ final class RaftReceiver implements AutoCloseable {
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     long lowest = lowestLeaderTerm();
     appendedMillis = Pulse.nowMillis();
-    return request.getLeaderTerm() >= lowest
-        ? raft.appendEntries(request)
-        : AppendEntriesReplyProto.newBuilder()
-            .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-            .setTerm(lowest)
-            .build();
+    if (request.getLeaderTerm() < lowest) {
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+          .setTerm(lowest)
+          .build();
+    }
+    AppendEntriesReplyProto reply = raft.appendEntries(request);
+    if (request.getEntriesCount() > 0) {
+      try {
+        folder.syncNames();
+      } catch (IOException failure) {
+        gate.fail();
+        throw failure;
+      }
+    }
+    return reply;
   }
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)

@@ -51,6 +51,10 @@ final class ReadRound {
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final Map<String, Long> known = new HashMap<>();
   private final Set<String> awaited = new HashSet<>();
+
+  /** The members that wait for a store to confirm the ledger. */
+  private final Set<String> unconfirmed = new HashSet<>();
+
   private long target = Long.MAX_VALUE;
   private long paceNanos;
   private @Nullable Catalog chosen;
@@ -118,12 +122,21 @@ final class ReadRound {
                       if (failure == null) {
                         answered(member, new Decoder(reply));
                       } else {
-                        lastFailure = HindsightException.of(failure).getMessage();
-                        if (!askedAll) {
-                          askAll();
-                        }
+                        failed(member, HindsightException.of(failure));
                       }
                     }));
+  }
+
+  private void failed(String member, HindsightException cause) {
+    lastFailure = cause.getMessage();
+    if (cause.code() == ErrorCode.STORE_UNREACHABLE
+        && unconfirmed.add(member)
+        && members.names().size() - unconfirmed.size() < members.majority()) {
+      requireNonNull(timer).cancel(false);
+      result.completeExceptionally(cause);
+    } else if (!askedAll) {
+      askAll();
+    }
   }
 
   private void answered(String member, Decoder reply) {

@@ -126,6 +126,12 @@ final class RelayedRequest<T> {
       end(answer, null);
       return;
     }
+    if (HindsightException.of(failure).code() == ErrorCode.STORE_UNREACHABLE) {
+      // That is the ledger's own answer.
+      relays.heard();
+      end(answer, failure);
+      return;
+    }
     awaited.remove(relay);
     failed.add(relay);
     lastFailure = HindsightException.of(failure).getMessage();

@@ -18,7 +18,10 @@ enum Request {
   LAYOUT,
   /** Whether to fence off the current term. Gives a {@link MemberStatus}. */
   STATUS,
-  /** The members to wait for, and a {@link Command.Restore} with which to start again. */
+  /**
+   * The members to wait for, the stores not to wait for, and a {@link Command.Restore} with which
+   * to start again.
+   */
   OVERRIDE,
   RAFT_VOTE,
   RAFT_APPEND,

@@ -92,12 +92,16 @@ final class SettledWrites {
   void committed(WriteId id, String key, long version) {
     ids.put(id, version);
     if (!key.isEmpty()) {
-      keys.put(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
-      if (keys.size() > REMEMBERED_KEYS) {
-        keys.pollFirstEntry();
-      }
+      used(key, version);
     }
     raiseFloor(version - FLOOR_VERSIONS);
+  }
+
+  void used(String key, long version) {
+    keys.put(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
+    if (keys.size() > REMEMBERED_KEYS) {
+      keys.pollFirstEntry();
+    }
   }
 
   void aborted(WriteId id, long version) {

@@ -115,15 +115,30 @@ final class ShardHistory {
     Life old = life(node);
     lives.put(node, new Life(old.incarnation, Math.max(old.applied, version), old.nonces));
     ahead.remove(node);
-    long[] byVoters =
-        shard.voters().stream().mapToLong(voter -> life(voter).applied).sorted().toArray();
-    long byMajority = byVoters[byVoters.length - shard.majority()];
+    long byMajority = appliedByMajority(shard);
     long byAll = shard.nodes().stream().mapToLong(any -> life(any).applied).min().orElseThrow();
     while (!commits.isEmpty()
         && commits.getFirst().link.version()
             <= (commits.size() > KEPT_FOR_STRAGGLERS ? byMajority : byAll)) {
       truncatedThrough = commits.removeFirst().link.version();
     }
+  }
+
+  private long appliedByMajority(Shard shard) {
+    long[] byVoters =
+        shard.voters().stream().mapToLong(voter -> life(voter).applied).sorted().toArray();
+    return byVoters[byVoters.length - shard.majority()];
+  }
+
+  /** Whether the version is a commit of this shard that no majority has reported applying. */
+  boolean isUnconfirmed(Shard shard, long version) {
+    if (version > lastCommit() || version <= appliedByMajority(shard)) {
+      return false;
+    }
+    return commits.reversed().stream()
+        .map(Commit::link)
+        .takeWhile(link -> link.version() >= version)
+        .anyMatch(link -> link.version() == version);
   }
 
   /** The replicas that last reported a commit which the ledger lacks. */

@@ -120,7 +120,7 @@ final class StartGate {
   /** Ratis would go on, and acknowledge a repeat of the entry that it holds only in memory. */
   synchronized void fail() {
     stage = Stage.FAILED;
-    waitingFor = "room on its disk";
+    waitingFor = "room on its disk, or for the disk to work again";
   }
 
   synchronized boolean takesAppends() {

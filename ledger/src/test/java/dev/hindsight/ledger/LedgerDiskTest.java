@@ -9,7 +9,10 @@ import dev.hindsight.catalog.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -94,5 +97,47 @@ final class LedgerDiskTest {
       assertTrue(ledger.files("l0", SNAPSHOT).size() <= 2);
       assertFalse(Files.exists(transfer));
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFolderThatTheDiskWillNotWriteToIsKeptAndUsedOnceItWill() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 1)) {
+      ledger.write(5);
+      Path lock = ledger.files("l0", "in_use.lock").getFirst();
+      ledger.stop("l0");
+      Files.deleteIfExists(lock);
+      Files.createSymbolicLink(lock, Path.of("/dev/full"));
+      long checks = ledger.roomChecks.get();
+      ledger.start("l0");
+      TestLedger.await(() -> ledger.roomChecks.get() > checks + 4);
+
+      assertFalse(Files.exists(ledger.folder("l0").resolve("damaged")));
+      Files.deleteIfExists(lock);
+      ledger.awaitReady();
+      assertEquals(5, ledger.read().version());
+    }
+  }
+
+  @Test
+  void theLogsFolderIsSyncedBeforeAnEntryInANewFileCounts() throws IOException {
+    Path events = root.resolve("syncs.jfr");
+    List<String> logFolders = new ArrayList<>();
+    try (Recording recording = new Recording();
+        TestLedger ledger = new TestLedger(root, 3)) {
+      String leader = ledger.leader();
+      ledger
+          .followers()
+          .forEach(name -> logFolders.add(ledger.files(name, "current").getFirst().toString()));
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      // A new term begins a new file.
+      ledger.stop(leader);
+      ledger.write(1);
+      recording.dump(events);
+    }
+    List<String> synced =
+        RecordingFile.readAllEvents(events).stream().map(event -> event.getString("path")).toList();
+    assertTrue(synced.containsAll(logFolders), synced::toString);
   }
 }

@@ -181,13 +181,14 @@ class LedgerFaultsTest {
     ledger = new TestLedger(root, 3);
     ledger.write(5);
     assertEquals(
-        ErrorCode.CONFLICT, assertThrows(HindsightException.class, ledger.admin::override).code());
+        ErrorCode.CONFLICT,
+        assertThrows(HindsightException.class, () -> ledger.admin.override(Set.of())).code());
     ledger.names.forEach(ledger::stop);
     ledger.start("l0");
     ledger.start("l1");
     assertUnreachable();
 
-    ledger.admin.override();
+    ledger.admin.override(Set.of());
     ledger.write(1);
     ledger.start("l2");
     ledger.awaitReady();
@@ -276,9 +277,10 @@ class LedgerFaultsTest {
   private void rebuild(int shard) {
     ledger.admin.rebuild(
         Writes.LAYOUT,
-        List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of())),
+        List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of(), List.of())),
         CommitRecord.builder(),
-        List.of());
+        List.of(),
+        Set.of());
   }
 
   @Test

@@ -78,7 +78,8 @@ final class LedgerLoad {
         if (RELAYS.contains(name)) {
           Relay.start(network, NAMES, RELAYS.size());
         } else {
-          LedgerServer.start(Path.of(arguments[0], name), NAMES, network, Writes.LAYOUT);
+          LedgerServer.start(
+              Path.of(arguments[0], name), NAMES, network, Writes.LAYOUT, Writes.EMPTY_REPLICAS);
         }
       }
       // Ends with its parent, which holds the other end.

@@ -146,8 +146,8 @@ class LedgerStateTest {
     assertEquals(new Outcome.Done(), state.execute(new Command.Recall("key 1")));
     assertCommitted(send.apply("key 1"));
 
-    assertEquals(new Outcome.Duplicate(1), send.apply("key 1"));
-    assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key 1")));
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), send.apply("key 1"));
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), state.execute(new Command.Recall("key 1")));
     assertRefused(Reason.INVALID, send.apply("key 2"));
     assertCommitted(send.apply("other 1"));
   }
@@ -302,9 +302,10 @@ class LedgerStateTest {
     List<Command.Tail> tails =
         LedgerAdmin.tails(
             List.of(
-                new LedgerAdmin.ReplicaReport(0, 7, List.of(new Link(7, 0, lost)), Set.of()),
-                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of()),
-                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(lost, orphan))));
+                new LedgerAdmin.ReplicaReport(
+                    0, 7, List.of(new Link(7, 0, lost)), Set.of(), List.of()),
+                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(), List.of()),
+                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(lost, orphan), List.of())));
     Command restore =
         new Command.Restore(
             1,
@@ -313,7 +314,8 @@ class LedgerStateTest {
             CommitRecord.builder()
                 .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
                 .build(lost),
-            List.of(new Change.Setting("new", "set")));
+            List.of(new Change.Setting("new", "set")),
+            List.of());
     state.execute(new Command.Amend(Writes.id(0), new Change.Setting("old", "set")));
     assertEquals(Map.of("old", "set"), state.catalog().settings());
     state.execute(restore);

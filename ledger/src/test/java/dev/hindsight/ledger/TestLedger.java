@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -33,6 +34,8 @@ final class TestLedger implements AutoCloseable {
 
   /** The members whose disks report no room. */
   final Set<String> full = ConcurrentHashMap.newKeySet();
+
+  final AtomicLong roomChecks = new AtomicLong();
 
   private final Path root;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
@@ -63,8 +66,12 @@ final class TestLedger implements AutoCloseable {
             names,
             networks.start(name),
             Writes.LAYOUT,
+            Writes.EMPTY_REPLICAS,
             ENTRIES_PER_SNAPSHOT,
-            _ -> full.contains(name) ? 0 : Long.MAX_VALUE));
+            _ -> {
+              roomChecks.incrementAndGet();
+              return full.contains(name) ? 0 : Long.MAX_VALUE;
+            }));
   }
 
   void stop(String name) {

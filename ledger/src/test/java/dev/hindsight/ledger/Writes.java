@@ -7,7 +7,9 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -18,6 +20,9 @@ final class Writes {
       Layout.EMPTY
           .with(new LayoutChange.AddStore("drugs", List.of(REPLICAS)))
           .with(new LayoutChange.AddStore("genes", List.of(REPLICAS)));
+
+  static final Witnesses EMPTY_REPLICAS =
+      _ -> CompletableFuture.completedFuture(new Witnesses.Testimony(0, Map.of(0, 0L, 1, 0L)));
 
   private static final long ORIGIN = new Random().nextLong();
   private static final AtomicLong SEQUENCE = new AtomicLong();

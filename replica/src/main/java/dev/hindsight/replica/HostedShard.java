@@ -44,6 +44,7 @@ final class HostedShard {
 
   private Layout layout;
   private volatile @Nullable Life life;
+  private volatile long appliedWhenClosed = -1;
   private volatile String trouble = "opening";
 
   HostedShard(Surroundings world, Path folder, Layout layout, int shard) {
@@ -78,6 +79,25 @@ final class HostedShard {
       current.replica().stop(stopping.join());
     }
     return stopped;
+  }
+
+  /** The last commit in the folder, or -1 until that has been opened. */
+  long applied() {
+    Life current = life;
+    return current == null ? appliedWhenClosed : current.disk().applied();
+  }
+
+  /** Ends the incarnation, if it has one. It blocks until that applies no more. */
+  void fence() {
+    Life current = life;
+    if (current != null && current.replica().state() != Replica.State.JOINING) {
+      current
+          .replica()
+          .stop(new HindsightException(ErrorCode.NOT_READY, "the ledger is being rebuilt"));
+      while (life == current) {
+        Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(1));
+      }
+    }
   }
 
   /** Whether it has been split, so that only old snapshots and its children still read it. */
@@ -160,6 +180,7 @@ final class HostedShard {
         }
         return disk.failure().getNow(replica.ended().join());
       } finally {
+        appliedWhenClosed = disk.applied();
         life = null;
         replica.stop(new HindsightException(ErrorCode.NOT_READY, "the replica is starting again"));
         replica.ended().join();

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Witnesses;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,7 @@ final class Hosting implements AutoCloseable {
 
   private final Surroundings world;
   private final Path folder;
+  private final LayoutFile layouts;
   private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
 
   private final Set<Integer> kept = new HashSet<>();
@@ -46,11 +48,11 @@ final class Hosting implements AutoCloseable {
   private volatile @Nullable HostedShard[] shards = new HostedShard[0];
 
   private volatile long epoch = -1;
-  private Layout newest = Layout.EMPTY;
 
   Hosting(Surroundings world, Path folder) {
     this.world = world;
     this.folder = folder;
+    layouts = new LayoutFile(folder);
   }
 
   void start() {
@@ -93,6 +95,7 @@ final class Hosting implements AutoCloseable {
     if (closed.isDone() || layout.epoch() <= epoch) {
       return;
     }
+    layouts.note(layout);
     @Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = next[shard.id()];
@@ -108,7 +111,7 @@ final class Hosting implements AutoCloseable {
       }
     }
     shards = next;
-    newest = layout;
+
     epoch = layout.epoch();
   }
 
@@ -177,12 +180,28 @@ final class Hosting implements AutoCloseable {
 
   /** A ledger that has lost everything starts from its first layout. That must delete no data. */
   private boolean holdsLostCommits(int shard) throws IOException {
-    long applied = inventory(shard, new ReplicaRequest.Survey(false, List.of())).report().applied();
+    long applied =
+        inventory(shard, new ReplicaRequest.Survey(false, false, List.of())).report().applied();
     return applied > Fiber.await(world.ledger().snapshot()).lastCommit(shard);
+  }
+
+  /** It does not block. */
+  Witnesses.Testimony testimony() {
+    Map<Integer, Long> applied = new HashMap<>();
+    for (int shard = 0; shard < shards.length; shard++) {
+      HostedShard hosted = get(shard);
+      if (hosted != null && hosted.applied() >= 0) {
+        applied.put(shard, hosted.applied());
+      }
+    }
+    return new Witnesses.Testimony(layouts.newest().epoch(), applied);
   }
 
   /** Describes every shard's folder, hosted or not. It blocks. */
   synchronized LedgerRebuild.Answer survey(ReplicaRequest.Survey survey) throws IOException {
+    if (survey.fence()) {
+      all().forEach(HostedShard::fence);
+    }
     List<Inventory> found = new ArrayList<>();
     for (Path path : Folders.list(Folders.create(folder))) {
       String name = path.getFileName().toString();
@@ -190,7 +209,7 @@ final class Hosting implements AutoCloseable {
         found.add(inventory(Integer.parseInt(name.substring(PREFIX.length())), survey));
       }
     }
-    return new LedgerRebuild.Answer(newest, found);
+    return new LedgerRebuild.Answer(layouts.newest(), found);
   }
 
   private Inventory inventory(int shard, ReplicaRequest.Survey survey) throws IOException {

@@ -9,13 +9,16 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerAdmin.ReplicaReport;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +33,9 @@ import java.util.function.IntFunction;
  */
 record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predicates) {
   private static final int ROWS = 4096;
+
+  /** A node answers for all its shards in one message. */
+  private static final int MOST_KEYS = 4096;
 
   /** The namespaces of a predicate's subjects and objects. */
   record Spread(Namespaces subjects, Namespaces objects) {
@@ -51,24 +57,35 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
   /** Reads the whole log and, if asked, all data. It blocks. */
   static Inventory take(int shard, LocalShard disk, ReplicaRequest.Survey survey)
       throws IOException {
+    Set<WriteId> sought = new HashSet<>(survey.writes());
     List<Link> recent = new ArrayList<>();
+    Deque<Command.UsedKey> keys = new ArrayDeque<>();
     Map<WriteId, Batch> staged = new HashMap<>();
     disk.readLog(
         entry -> {
           entry.updateStaged(staged);
           if (entry instanceof LogEntry.Applied(Commit commit)) {
-            recent.add(commit.link());
+            if (sought.contains(commit.link().id())) {
+              recent.add(commit.link());
+            }
+            if (survey.contents() && !commit.batch().idempotencyKey().isEmpty()) {
+              keys.add(
+                  new Command.UsedKey(commit.batch().idempotencyKey(), commit.link().version()));
+              if (keys.size() > MOST_KEYS) {
+                keys.remove();
+              }
+            }
           }
         });
     long applied = disk.applied();
     Inventory inventory =
         new Inventory(
-            new ReplicaReport(shard, applied, recent, staged.keySet()),
+            new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
             new HashSet<>(),
             new HashMap<>());
     if (survey.contents()) {
       inventory.add(disk.view(applied));
-      for (WriteId id : survey.committed()) {
+      for (WriteId id : survey.writes()) {
         Batch batch = staged.get(id);
         if (batch != null) {
           disk.preview(batch, inventory::add);
@@ -112,6 +129,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
         .number(report.applied())
         .list(report.recent(), ReplicaRequest::encodeLink);
     out.list(report.staged(), (_, id) -> id.encode(out))
+        .list(report.keys(), (_, key) -> key.encode(out))
         .list(graphs, Encoder::term)
         .number(predicates.size());
     predicates.forEach(
@@ -127,7 +145,8 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
             in.natural(),
             in.number(),
             in.list(ReplicaRequest::decodeLink),
-            Set.copyOf(in.list(WriteId::decode)));
+            Set.copyOf(in.list(WriteId::decode)),
+            in.list(Command.UsedKey::decode));
     Inventory inventory =
         new Inventory(report, Set.copyOf(in.list(Decoder::term)), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {

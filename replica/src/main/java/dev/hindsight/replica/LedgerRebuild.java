@@ -17,10 +17,10 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Rebuilds a ledger whose majority has lost its data, from the survivors and the replicas. */
 public final class LedgerRebuild {
@@ -40,25 +40,35 @@ public final class LedgerRebuild {
     }
   }
 
+  /** The nodes, and the whole stores, that are lost for good and are not waited for. */
+  public record Absent(Set<String> nodes, Set<String> stores) {
+    public static final Absent NONE = new Absent(Set.of(), Set.of());
+
+    private boolean covers(Layout layout, Shard shard) {
+      return stores.contains(layout.store(shard.store()).name());
+    }
+  }
+
   private LedgerRebuild() {}
 
   /**
-   * Blocks until the ledger works again. It needs every replica, because any one may be alone in
-   * having applied an acknowledged write.
+   * Blocks until the ledger works again, with every write that was acknowledged: a majority of each
+   * of its shards has applied it.
    *
    * @param configured the layout that the cluster began with; a newer one that a replica knows wins
-   * @param absent nodes that are lost for good, and are not waited for
    * @param settings if there are any, they take the place of all that survive
-   * @return how many writes are staged that no replica has applied. Only the ledger knew if they
-   *     had been acknowledged, so they are dropped unless a surviving log has them
+   * @return how many writes are staged that no replica has applied. None was acknowledged, and they
+   *     are dropped unless a surviving log has them
    */
   public static long run(
       Network network,
       List<String> members,
       Layout configured,
-      Set<String> absent,
+      Absent absent,
       List<Change.Setting> settings) {
-    ReplicaRequest.Survey brief = new ReplicaRequest.Survey(false, List.of());
+    LedgerAdmin admin = new LedgerAdmin(network, members);
+
+    ReplicaRequest.Survey brief = new ReplicaRequest.Survey(false, false, List.of());
     Layout layout = configured;
     List<Answer> answers;
     Layout asked;
@@ -69,29 +79,37 @@ public final class LedgerRebuild {
         layout = answer.layout().epoch() > layout.epoch() ? answer.layout() : layout;
       }
     } while (layout != asked);
-    List<WriteId> committed = stagedAndCommitted(answers);
+    admin.requireStopped(reports(answers).toList());
+    List<WriteId> staged =
+        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, List.of())))
+            .flatMap(report -> report.staged().stream())
+            .distinct()
+            .toList();
+    List<WriteId> committed =
+        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, staged)))
+            .flatMap(report -> report.recent().stream())
+            .map(ShardCommits.Link::id)
+            .distinct()
+            .toList();
     List<Inventory> shards =
-        survey(network, layout, absent, new ReplicaRequest.Survey(true, committed)).stream()
+        survey(network, layout, absent, new ReplicaRequest.Survey(true, true, committed)).stream()
             .flatMap(answer -> answer.shards().stream())
             .toList();
-    new LedgerAdmin(network, members)
-        .rebuild(
-            layout,
-            shards.stream().map(Inventory::report).toList(),
-            contents(layout, shards),
-            settings);
-    return shards.stream()
-        .flatMap(shard -> shard.report().staged().stream())
-        .distinct()
-        .filter(id -> !committed.contains(id))
-        .count();
+    admin.rebuild(
+        layout,
+        shards.stream().map(Inventory::report).toList(),
+        contents(layout, shards),
+        settings,
+        absent.stores());
+    return staged.size() - committed.size();
   }
 
   private static List<Answer> survey(
-      Network network, Layout layout, Set<String> absent, ReplicaRequest.Survey survey) {
+      Network network, Layout layout, Absent absent, ReplicaRequest.Survey survey) {
     for (Shard shard : layout.shards()) {
       if (!shard.retired()
-          && shard.voters().stream().filter(node -> !absent.contains(node)).count()
+          && !absent.covers(layout, shard)
+          && shard.voters().stream().filter(node -> !absent.nodes().contains(node)).count()
               < shard.majority()) {
         throw new HindsightException(
             ErrorCode.STORE_UNREACHABLE,
@@ -101,9 +119,10 @@ public final class LedgerRebuild {
     }
     byte[] request = survey.encode(0);
     return layout.shards().stream()
+        .filter(shard -> !absent.covers(layout, shard))
         .flatMap(shard -> shard.nodes().stream())
         .distinct()
-        .filter(node -> !absent.contains(node))
+        .filter(node -> !absent.nodes().contains(node))
         .map(node -> network.call(node, Service.REPLICA, request, SURVEY_MILLIS))
         .toList()
         .stream()
@@ -111,21 +130,8 @@ public final class LedgerRebuild {
         .toList();
   }
 
-  /** The writes that one replica has applied and another still has staged. */
-  private static List<WriteId> stagedAndCommitted(List<Answer> answers) {
-    List<LedgerAdmin.ReplicaReport> reports =
-        answers.stream()
-            .flatMap(answer -> answer.shards().stream())
-            .map(Inventory::report)
-            .toList();
-    Set<WriteId> staged = new HashSet<>();
-    reports.forEach(report -> staged.addAll(report.staged()));
-    return reports.stream()
-        .flatMap(report -> report.recent().stream())
-        .map(ShardCommits.Link::id)
-        .filter(staged::contains)
-        .distinct()
-        .toList();
+  private static Stream<LedgerAdmin.ReplicaReport> reports(List<Answer> answers) {
+    return answers.stream().flatMap(answer -> answer.shards().stream()).map(Inventory::report);
   }
 
   private static CommitRecordBuilder contents(Layout layout, List<Inventory> shards) {

@@ -2,6 +2,7 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Map;
@@ -29,10 +30,10 @@ sealed interface LogEntry {
     Encoder out = new Encoder(256);
     switch (this) {
       case Staged(WriteId id, Batch batch) -> {
-        id.encode(out.number(0));
+        id.encode(out.number(3));
         batch.encode(out);
       }
-      case Applied(Commit commit) -> commit.encode(out.number(1));
+      case Applied(Commit commit) -> commit.encode(out.number(4));
       case Dropped(WriteId id) -> id.encode(out.number(2));
     }
     return out.toBytes();
@@ -41,9 +42,11 @@ sealed interface LogEntry {
   static LogEntry decode(byte[] payload) {
     Decoder in = new Decoder(payload);
     return switch (in.natural()) {
-      case 0 -> new Staged(WriteId.decode(in), Batch.decode(in));
-      case 1 -> new Applied(Commit.decode(in));
+      case 0 -> new Staged(WriteId.decode(in), Batch.decode("", in));
+      case 1 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), Batch.decode("", in)));
       case 2 -> new Dropped(WriteId.decode(in));
+      case 3 -> new Staged(WriteId.decode(in), Batch.decode(in));
+      case 4 -> new Applied(Commit.decode(in));
       default -> throw Decoder.malformed("unknown kind of log record");
     };
   }

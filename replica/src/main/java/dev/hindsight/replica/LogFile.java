@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * that most syncs change no file size and need not wait for the file system's journal.
  */
 final class LogFile implements AutoCloseable {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final String FORMAT_NAME = "hindsight staging log";
   private static final byte[] HEADER =
@@ -192,10 +192,10 @@ final class LogFile implements AutoCloseable {
   private void checkFormat(Decoder header) {
     String name = header.string();
     long version = header.number();
-    if (!name.equals(FORMAT_NAME) || version != FORMAT_VERSION) {
+    if (!name.equals(FORMAT_NAME) || version < 1 || version > FORMAT_VERSION) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "%s has format '%s' %d, but this program reads version %d"
+          "%s has format '%s' %d, but this program reads versions 1 to %d"
               .formatted(path, name, version, FORMAT_VERSION));
     }
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One incarnation of one copy of a shard. Its methods are for any thread.
@@ -51,6 +52,7 @@ final class Replica {
   private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
   private final Backlog backlog;
   private final CatchUp catchUp;
+  private final Confirmations confirmations;
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
@@ -58,6 +60,10 @@ final class Replica {
   private final long appliedAtStart;
   private long incarnation;
   private long servesFrom;
+
+  /** What gateways say of versions below this is not believed. */
+  private long floor = Long.MAX_VALUE;
+
   private long reported = -1;
   private long ticks;
   private long appliedAtTick = -1;
@@ -77,6 +83,7 @@ final class Replica {
     this.nonce = nonce;
     appliedAtStart = disk.applied();
     backlog = new Backlog(disk);
+    confirmations = new Confirmations(disk, world.timers(), serial);
     catchUp = new CatchUp(world, layout, shard, disk, backlog, serial, this::publish);
   }
 
@@ -106,7 +113,7 @@ final class Replica {
     if (state != State.JOINING) {
       return;
     }
-    if (!(outcome instanceof Outcome.Incarnation(long number, long lastCommit))) {
+    if (!(outcome instanceof Outcome.Incarnation(long number, long lastCommit, long lowest))) {
       end(new HindsightException(ErrorCode.NOT_READY, "the ledger answered " + outcome));
     } else if (appliedAtStart > lastCommit) {
       incarnation = number;
@@ -114,6 +121,7 @@ final class Replica {
     } else {
       incarnation = number;
       servesFrom = lastCommit;
+      floor = lowest;
       state = State.CATCHING_UP;
       backlog.heardOf(lastCommit);
       publish();
@@ -177,57 +185,73 @@ final class Replica {
   /** Completes once a commit is applied. It fails as {@code NOT_READY} if that takes long. */
   CompletableFuture<Void> awaitApplied(long commit) {
     CompletableFuture<Void> caughtUp = new CompletableFuture<>();
-    serial.execute(
-        () -> {
-          if (state != State.SERVING || readers.size() >= MAX_READERS) {
-            caughtUp.completeExceptionally(notReady());
-          } else if (backlog.applied() >= commit) {
-            caughtUp.complete(null);
-          } else {
-            boolean first = readers.isEmpty();
-            readers.add(
-                new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
-            backlog.heardOf(commit);
-            catchUp.advance(first && catchUp.mayHurry());
-          }
-        });
+    serial.execute(() -> await(commit, true, caughtUp));
     return caughtUp;
   }
 
+  private void await(long commit, boolean urgent, CompletableFuture<Void> caughtUp) {
+    if (state != State.SERVING || readers.size() >= MAX_READERS) {
+      caughtUp.completeExceptionally(notReady());
+    } else if (backlog.applied() >= commit) {
+      caughtUp.complete(null);
+    } else {
+      readers.add(new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
+      backlog.heardOf(commit);
+      catchUp.advance(urgent && catchUp.mayHurry());
+    }
+  }
+
+  /** Takes a step once a commit is applied, and then gives the incarnation. */
+  private CompletableFuture<Long> after(long commit, Supplier<CompletableFuture<Void>> step) {
+    CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+    CompletableFuture<Long> done =
+        caughtUp.thenComposeAsync(_ -> step.get(), serial).thenApply(_ -> incarnation);
+    serial.execute(() -> await(commit, false, caughtUp));
+    return done;
+  }
+
   /** Gives the incarnation, once the batch is durable. */
-  CompletableFuture<Long> stage(WriteId id, Batch batch) {
-    CompletableFuture<Long> held = new CompletableFuture<>();
-    serial.execute(
-        () -> {
-          if (state != State.SERVING) {
-            held.completeExceptionally(notReady());
-          } else if (backlog.isFull()) {
-            held.completeExceptionally(
-                new HindsightException(
-                    ErrorCode.OVERLOADED, describe() + " holds too many uncommitted writes"));
-          } else {
-            long holder = incarnation;
-            backlog.hold(id, batch);
-            disk.stage(id, batch, catchUp.peers())
-                .whenComplete(
-                    (_, failure) -> {
-                      if (failure == null) {
-                        held.complete(holder);
-                      } else {
-                        held.completeExceptionally(failure);
-                      }
-                    });
-            catchUp.advance(false);
-          }
-        });
+  CompletableFuture<Long> stage(ReplicaRequest.Stage request) {
+    return after(request.buildsOn(), () -> stage(request.id(), request.batch()));
+  }
+
+  private CompletableFuture<Void> stage(WriteId id, Batch batch) {
+    if (state != State.SERVING) {
+      throw notReady();
+    }
+    if (backlog.isFull()) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, describe() + " holds too many uncommitted writes");
+    }
+    boolean overlaps = backlog.holdsBatches();
+    backlog.hold(id, batch);
+    CompletableFuture<Void> held = disk.stage(id, batch, catchUp.peers());
+    if (!batch.hasFiles()) {
+      confirmations.staging(held, overlaps);
+    }
+    catchUp.advance(false);
     return held;
+  }
+
+  /** Gives the incarnation, once this commit is applied and that is durable. */
+  CompletableFuture<Long> confirm(long commit) {
+    return after(
+        commit,
+        () -> {
+          if (state != State.SERVING || commit < floor) {
+            throw notReady();
+          }
+          return confirmations.synced();
+        });
   }
 
   void notice(ReplicaRequest.Notice notice) {
     whileAlive(
         () -> {
-          backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
-          catchUp.advance(false);
+          if (notice.link().version() >= floor) {
+            backlog.learn(notice.link(), backlog.isFull() ? null : notice.batch());
+            catchUp.advance(false);
+          }
         });
   }
 

@@ -1,7 +1,6 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.Decoder;
@@ -9,6 +8,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Witnesses;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Network;
@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
 
+  private static final long TESTIMONY_MILLIS = 1_500;
   private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
@@ -42,6 +43,14 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
     network.serve(Service.REPLICA, server::handle);
     server.hosting.start();
     return server;
+  }
+
+  /** How a ledger member reaches the replica nodes. */
+  public static Witnesses witnesses(Network network) {
+    return node ->
+        network
+            .call(node, Service.REPLICA, new ReplicaRequest.Testify().encode(0), TESTIMONY_MILLIS)
+            .thenApply(Witnesses.Testimony::decode);
   }
 
   /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
@@ -100,6 +109,9 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
           Thread.ofPlatform().daemon().name("survey")::start,
           () -> hosting.survey(survey).encode());
     }
+    if (request instanceof ReplicaRequest.Testify) {
+      return CompletableFuture.completedFuture(hosting.testimony().encode());
+    }
     HostedShard.Life life = lifeOf(shard);
     LocalShard disk = life.disk();
     return switch (request) {
@@ -122,8 +134,11 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
   /** The requests that move no files. */
   static CompletableFuture<byte[]> handle(Replica replica, ReplicaRequest request) {
     switch (request) {
-      case ReplicaRequest.Stage(WriteId id, Batch batch) -> {
-        return replica.stage(id, batch).thenApply(ReplicaServer::encode);
+      case ReplicaRequest.Stage stage -> {
+        return replica.stage(stage).thenApply(ReplicaServer::encode);
+      }
+      case ReplicaRequest.Confirm(long version) -> {
+        return replica.confirm(version).thenApply(ReplicaServer::encode);
       }
       case ReplicaRequest.Probe _ -> {
         return replica.probe().thenApply(ReplicaServer::encode);

@@ -4,11 +4,15 @@ import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.commit.Write;
 import dev.hindsight.commit.Writer;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerAdmin;
@@ -19,9 +23,10 @@ import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,89 +35,125 @@ import org.junit.jupiter.api.io.TempDir;
 class LedgerRebuildTest {
   private static final List<String> MEMBERS = List.of("ledger");
   private static final Term GRAPH = Term.iri("http://example.org/graph");
-  private static final Layout LAYOUT =
-      Layout.EMPTY
-          .with(new LayoutChange.AddStore("left", List.of(List.of("a"))))
-          .with(new LayoutChange.AddStore("right", List.of(List.of("b"))));
+  private static final Layout FIRST_LAYOUT =
+      Layout.EMPTY.with(new LayoutChange.AddStore("left", List.of(List.of("a"))));
 
   @TempDir Path folder;
+
   private final LocalNetworks networks = new LocalNetworks();
+  private final NettyNetwork gateway = networks.start("gateway");
 
-  private ReplicaServer replica(String name) {
-    Network network = networks.start(name);
-    return ReplicaServer.start(
-        folder.resolve(name), network, LedgerClient.connect(network, MEMBERS));
-  }
-
-  private LedgerServer ledger(String folderName) {
-    return LedgerServer.start(
-        folder.resolve(folderName), MEMBERS, networks.start("ledger"), LAYOUT);
-  }
-
+  /** Store right is added after the first layout, so only the replicas know of it later. */
   @Test
-  void aWriteThatOneStoreHadAppliedComesBackInBothAndOneThatNoneHadIsCounted() {
+  void whatWasAcknowledgedOrAppliedAnywhereComesBackWholeAndOnlyOnce() {
+    Write keyed = insert(quads(LocalCluster.LEFT, 3, 6)).withIdempotencyKey("key");
+    long acknowledged;
     try (networks) {
-      NettyNetwork gateway = networks.start("gateway");
       try (LedgerServer _ = ledger("lost");
           ReplicaServer a = replica("a");
-          ReplicaServer b = replica("b");
-          Writer writer =
-              new Writer(
-                  withoutHintsFor("b", gateway),
-                  LedgerClient.connect(gateway, MEMBERS),
-                  folder.resolve("gateway"))) {
-        await(() -> a.ready() && b.ready());
+          ReplicaServer b = replica("b", true);
+          Writer writer = writer(losingCommitNews())) {
+        await(a::ready);
+        LedgerClient ledger = LedgerClient.connect(gateway, MEMBERS);
+        ledger.amend(new LayoutChange.AddStore("right", List.of(List.of("b")))).join();
+        await(() -> !b.status().isEmpty() && b.ready());
+
         List<Quad> both =
             Stream.concat(quads(LocalCluster.LEFT, 0, 3).stream(), quads(GRAPH, 0, 10_500).stream())
                 .toList();
-        long version = writer.write(insert(both).withNewGraphStore("right")).join();
-        a.open(0, version, version).join().close();
-        writer.write(insert(quads(GRAPH, 20_000, 20_001))).join();
+        CompletableFuture<Long> half = writer.write(insert(both).withNewGraphStore("right"));
+        await(() -> a.status().getFirst().appliedVersion() > 0);
+        CompletableFuture<Long> unheard =
+            writer.write(insert(quads(GRAPH, 20_000, 20_001)).withNewGraphStore("right"));
+        await(() -> ledger.snapshot().join().lastCommit(1) == 3);
+        acknowledged = writer.write(keyed).join();
+        assertFalse(half.isDone() || unheard.isDone());
       }
 
       try (LedgerServer _ = ledger("empty");
           ReplicaServer a = replica("a");
-          ReplicaServer b = replica("b")) {
+          ReplicaServer b = replica("b");
+          Writer writer = writer(gateway)) {
         await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
-        assertEquals(1, LedgerRebuild.run(gateway, MEMBERS, LAYOUT, Set.of(), List.of()));
-
+        assertEquals(
+            1,
+            LedgerRebuild.run(
+                gateway, MEMBERS, FIRST_LAYOUT, LedgerRebuild.Absent.NONE, List.of()));
         Catalog catalog = LedgerClient.connect(gateway, MEMBERS).snapshot().join();
         assertEquals(1, catalog.home(GRAPH));
         assertEquals(3, catalog.summary().stores(LocalCluster.PREDICATE));
-        await(() -> a.ready() && b.ready());
-        try (ShardView view = b.open(1, catalog.version(), catalog.lastCommit(1)).join()) {
-          ShardView.Cursor cursor = view.cursor();
-          cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
-          assertEquals(10_500, cursor.skipAll());
-        }
+        await(() -> a.ready() && !b.status().isEmpty() && b.ready());
+        assertEquals(6, count(a, 0, catalog));
+        assertEquals(10_500, count(b, 1, catalog));
+        assertEquals(acknowledged, writer.write(keyed).join());
       }
     }
   }
 
-  private static Network withoutHintsFor(String deaf, Network network) {
+  private static long count(ReplicaServer replica, int shard, Catalog catalog) {
+    try (ShardView view =
+        replica.open(shard, catalog.version(), catalog.lastCommit(shard)).join()) {
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
+      return cursor.skipAll();
+    }
+  }
+
+  private ReplicaServer replica(String name) {
+    return replica(name, false);
+  }
+
+  /** A deaf one never learns of commits from the ledger. */
+  private ReplicaServer replica(String name, boolean deaf) {
+    Network network = networks.start(name);
+    LedgerClient ledger = LedgerClient.connect(network, MEMBERS);
+    InvocationHandler calls =
+        (_, method, arguments) ->
+            deaf && method.getName().equals("commits")
+                ? new CompletableFuture<>()
+                : method.invoke(ledger, arguments);
+    return ReplicaServer.start(
+        folder.resolve(name),
+        network,
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LedgerClient.class}, calls));
+  }
+
+  private LedgerServer ledger(String folderName) {
+    Network network = networks.start("ledger");
+    return LedgerServer.start(
+        folder.resolve(folderName),
+        MEMBERS,
+        network,
+        FIRST_LAYOUT,
+        ReplicaServer.witnesses(network));
+  }
+
+  private Writer writer(Network network) {
+    return new Writer(network, LedgerClient.connect(gateway, MEMBERS), folder.resolve("gateway"));
+  }
+
+  /** No hint arrives, and node b is never asked to confirm. */
+  private Network losingCommitNews() {
     return new Network() {
       @Override
       public String self() {
-        return network.self();
+        return gateway.self();
       }
 
       @Override
       public CompletableFuture<byte[]> call(
           String node, Service service, byte[] request, long timeoutMillis) {
-        return network.call(node, service, request, timeoutMillis);
+        Decoder in = new Decoder(request);
+        in.natural();
+        return node.equals("b") && ReplicaRequest.decode(in) instanceof ReplicaRequest.Confirm
+            ? new CompletableFuture<>()
+            : gateway.call(node, service, request, timeoutMillis);
       }
 
       @Override
-      public void tell(String node, Service service, byte[] request) {
-        if (!node.equals(deaf)) {
-          network.tell(node, service, request);
-        }
-      }
-
-      @Override
-      public void serve(Service service, Handler handler) {
-        network.serve(service, handler);
-      }
+      public void tell(String node, Service service, byte[] request) {}
     };
   }
 }

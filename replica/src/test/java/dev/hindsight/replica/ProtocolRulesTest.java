@@ -35,6 +35,11 @@ class ProtocolRulesTest {
     cluster.simulator.lose = message -> cut.contains(message.from()) || cut.contains(message.to());
   }
 
+  private static boolean tellsOfACommit(Simulator.Message message) {
+    return message.body() instanceof ReplicaRequest.Notice
+        || message.body() instanceof ReplicaRequest.Confirm;
+  }
+
   /** A and B stage w. B loses it and catches up before w reaches the ledger. Then A dies. */
   private static void loseAStagedWrite(SimulatedCluster cluster, Runnable loss) {
     cutOff(cluster, "c", "f");
@@ -76,7 +81,7 @@ class ProtocolRulesTest {
         Rule.LINKS_BETWEEN_COMMITS,
         "answered without",
         cluster -> {
-          cluster.simulator.lose = message -> message.body() instanceof ReplicaRequest.Notice;
+          cluster.simulator.lose = ProtocolRulesTest::tellsOfACommit;
           cluster.write("g0", 0);
           cluster.simulator.run(100);
           cluster.kill("g0");
@@ -95,7 +100,7 @@ class ProtocolRulesTest {
         cluster -> {
           cluster.simulator.lose =
               message ->
-                  message.body() instanceof ReplicaRequest.Notice
+                  tellsOfACommit(message)
                       || (message.to().equals("c")
                           && message.body() instanceof ReplicaRequest.Stage);
           cluster.write("g0", 0);
@@ -119,9 +124,10 @@ class ProtocolRulesTest {
                   message.to().equals("b")
                       || message.to().equals("f")
                       || message.body() instanceof ReplicaRequest.Pull;
-          CompletableFuture<Long> second = cluster.write("g0", 0);
+          cluster.write("g0", 0);
           cluster.simulator.run(100);
-          assertTrue(first.getNow(0L) > 0 && second.getNow(0L) > 0);
+          assertTrue(first.getNow(0L) > 0);
+          assertEquals(2, cluster.ledger.latest().lastCommit(0));
           cluster.wipe("a");
           List.of("a", "b", "c", "f").forEach(cluster::start);
         });
@@ -237,5 +243,47 @@ class ProtocolRulesTest {
     cluster.simulator.run(600);
 
     assertEquals(1, write.getNow(-1L));
+  }
+
+  @Test
+  void aWriteIsAcknowledgedOnlyOnceAMajorityOfEachShardHasSyncedItsCommit() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    CompletableFuture<List<Long>> knowing =
+        cluster
+            .write("g0", 0, 1)
+            .thenApply(
+                version ->
+                    List.of(
+                        cluster.votersWithOnDisk(0, version),
+                        cluster.votersWithOnDisk(1, version)));
+    cluster.simulator.run(100);
+    assertEquals(List.of(2L, 2L), knowing.resultNow());
+  }
+
+  @Test
+  void soIsTheRepeatOfAWriteWhoseGatewayDiedAtItsCommit() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    cluster.simulator.lose =
+        message -> message.from().equals("g0") && cluster.ledger.latest().version() > 0;
+    cluster.write("g0", "key", 0);
+    cluster.simulator.run(100);
+    cluster.kill("g0");
+    assertEquals(0, cluster.votersWithOnDisk(0, 1));
+
+    CompletableFuture<Long> knowing =
+        cluster.write("g1", "key", 1).thenApply(version -> cluster.votersWithOnDisk(0, version));
+    cluster.simulator.run(200);
+    assertEquals(2, knowing.resultNow());
+  }
+
+  @Test
+  void aStoreThatDiesAtTheCommitLeavesTheOutcomeUnknown() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    cluster.simulator.lose =
+        message -> message.body() instanceof ReplicaRequest.Confirm && !message.to().equals("a");
+    CompletableFuture<Long> write = cluster.write("g0", 0);
+    cluster.simulator.run(10_000);
+    assertEquals(
+        ErrorCode.WRITE_OUTCOME_UNKNOWN, HindsightException.of(write.exceptionNow()).code());
   }
 }

@@ -185,7 +185,7 @@ class RecoveryTest {
     write(LEFT, 10);
 
     assertWhole("d");
-    await(() -> cluster.folderOf("a").toFile().list().length == 0);
+    await(() -> List.of(cluster.folderOf("a").toFile().list()).equals(List.of("layout")));
   }
 
   @Test

@@ -169,15 +169,42 @@ final class SimulatedCluster {
   }
 
   CompletableFuture<Long> write(String gateway, int... shards) {
+    return write(gateway, "", shards);
+  }
+
+  CompletableFuture<Long> write(String gateway, String key, int... shards) {
     Term subject = Term.iri("urn:write:" + attempts.size());
     List<Quad> quads =
         IntStream.of(shards)
             .mapToObj(shard -> new Quad(subject, subject, subject, Term.iri("urn:store:s" + shard)))
             .toList();
     CompletableFuture<Long> result =
-        gateways.get(gateway).commit(Write.of(List.of(), List.of(), quads));
+        gateways.get(gateway).commit(Write.of(List.of(), List.of(), quads).withIdempotencyKey(key));
     attempts.add(new Attempt(subject, shards, result));
+    result.thenAccept(
+        version ->
+            IntStream.of(shards)
+                .filter(shard -> votersWithOnDisk(shard, version) == 0)
+                .forEach(
+                    _ ->
+                        wrongAnswers.add(
+                            subject + " was acknowledged, and only the ledger knows it")));
     return result;
+  }
+
+  /** How many of a shard's voters would know of a commit after a power cut, with no ledger. */
+  long votersWithOnDisk(int shard, long version) {
+    return VOTERS.get(shard).stream()
+        .map(name -> nodes.get(name).platter)
+        .filter(
+            platter ->
+                Stream.concat(
+                        platter.flushed().stream(),
+                        platter.log().stream()
+                            .filter(LogEntry.Applied.class::isInstance)
+                            .map(entry -> ((LogEntry.Applied) entry).commit()))
+                    .anyMatch(commit -> commit.link().version() >= version))
+        .count();
   }
 
   /** Asks a node for the newest snapshot, and notes it if the answer is not exactly that. */

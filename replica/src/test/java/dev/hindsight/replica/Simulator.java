@@ -35,8 +35,9 @@ final class Simulator {
     }
 
     @Override
-    public void after(long millis, Runnable task) {
+    public Runnable after(long millis, Runnable task) {
       events.add(new Event(now + millis, order++, this, task));
+      return () -> {};
     }
   }
 

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
       RebalanceCommand.class,
       LedgerCommands.Status.class,
       LedgerCommands.Resume.class,
+      LedgerCommands.Waive.class,
       LedgerCommands.Rebuild.class
     })
 public final class ClusterCommand {

@@ -1,12 +1,15 @@
 package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.cli.client.Table;
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.local.Operator;
 import dev.hindsight.cli.local.Patience;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.LedgerAdmin;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The commands for a ledger that will not start. */
 final class LedgerCommands {
@@ -60,20 +64,47 @@ final class LedgerCommands {
       name = "ledger-override",
       description = {
         "Have the running ledger members resume without waiting for the others.",
-        "This loses commits if a running member has lost data that only an absent one has."
+        "If the replicas know of commits that these members lack, it then waits for a rebuild."
       })
   static final class Resume extends ChangeCommand {
     @Override
     void change(Changer changer) {
-      awaitMembers(changer).override();
+      awaitMembers(changer).override(Set.of());
       System.out.println("The ledger has resumed.");
+    }
+  }
+
+  private static Set<String> known(List<String> stores, Changer changer) throws IOException {
+    Layout layout = changer.operator().lastKnownLayout(Map.of());
+    for (String store : stores) {
+      if (layout.store(store) == null) {
+        throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + store);
+      }
+    }
+    return Set.copyOf(stores);
+  }
+
+  @Command(
+      name = "ledger-waive",
+      description = {
+        "Have a ledger that has started again go on without hearing from stores that are gone.",
+        "Should the ledger have been rolled back, answers may then lack those stores' last writes."
+      })
+  static final class Waive extends ChangeCommand {
+    @Parameters(arity = "1..*", paramLabel = "STORE", description = "The stores not to wait for.")
+    List<String> stores = List.of();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      awaitMembers(changer).override(known(stores, changer));
+      System.out.println("The ledger has resumed without " + String.join(", ", stores) + ".");
     }
   }
 
   @Command(
       name = "ledger-rebuild",
       description = {
-        "Rebuild a ledger whose majority has lost its data, from what the replicas have applied.",
+        "Rebuild a ledger that has lost data or was rolled back, from what the replicas have applied.",
         "First start every node, lost members on empty folders.",
         "Revocations may have been lost, so this ends every token, and prints a new one."
       })
@@ -82,9 +113,15 @@ final class LedgerCommands {
         names = "--without",
         split = ",",
         paramLabel = "NODE",
-        description =
-            "Replica nodes that are lost for good. Writes that only they applied are lost.")
+        description = "Replica nodes that are lost for good: a minority of each shard at most.")
     List<String> without = List.of();
+
+    @Option(
+        names = "--waive",
+        split = ",",
+        paramLabel = "STORE",
+        description = "Stores that are lost for good.")
+    List<String> waived = List.of();
 
     @Override
     void change(Changer changer) throws IOException {
@@ -102,14 +139,13 @@ final class LedgerCommands {
               operator.network(),
               config.namesWith(Role.LEDGER),
               operator.lastKnownLayout(Map.of()),
-              Set.copyOf(without),
+              new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
               tokens);
       System.out.println(
-          "The ledger has been rebuilt. "
+          "The ledger has been rebuilt, with every acknowledged write."
               + (inDoubt == 0
-                  ? "These replicas had no write in doubt."
-                  : "Up to %d writes were staged, but applied by no replica. Any of them that was acknowledged is lost."
-                      .formatted(inDoubt)));
+                  ? ""
+                  : " Up to %d that were never acknowledged are dropped.".formatted(inDoubt)));
       if (config.tls()) {
         System.out.println("Every token has ended, the root token too. This one has admin on '*':");
         System.out.println(token);

@@ -145,7 +145,11 @@ public final class Node {
     LedgerServer member =
         keep(
             LedgerServer.start(
-                folder, config.namesWith(Role.LEDGER), network, config.firstLayout()));
+                folder,
+                config.namesWith(Role.LEDGER),
+                network,
+                config.firstLayout(),
+                ReplicaServer.witnesses(network)));
     waits.add(() -> member.isReady() ? Stream.empty() : Stream.of("ledger: " + member.state()));
   }
 

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
  * @param change an encoded {@code storage.Change}, which stays encoded until it is applied
  * @param subtracted segments whose quads are deleted
  * @param added segments whose quads are inserted
+ * @param idempotencyKey the write's, or the empty string; kept for a ledger that has to be rebuilt
  */
-public record Batch(byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added) {
+public record Batch(
+    byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added, String idempotencyKey) {
   private static final int OVERHEAD_BYTES = 160;
   private static final int FILE_BYTES = 48;
 
@@ -26,15 +28,24 @@ public record Batch(byte[] change, List<SegmentFile> subtracted, List<SegmentFil
 
   /** About how much memory it takes to hold this. */
   public int weight() {
-    return OVERHEAD_BYTES + change.length + FILE_BYTES * (subtracted.size() + added.size());
+    return OVERHEAD_BYTES
+        + change.length
+        + idempotencyKey.length()
+        + FILE_BYTES * (subtracted.size() + added.size());
   }
 
   public void encode(Encoder out) {
-    out.bytes(change);
+    out.string(idempotencyKey).bytes(change);
     out.list(subtracted, (_, file) -> file.encode(out)).list(added, (_, file) -> file.encode(out));
   }
 
   public static Batch decode(Decoder in) {
-    return new Batch(in.bytes(), in.list(SegmentFile::decode), in.list(SegmentFile::decode));
+    return decode(in.string(), in);
+  }
+
+  /** Reads what follows the key. Logs of format 1 have only that. */
+  public static Batch decode(String idempotencyKey, Decoder in) {
+    return new Batch(
+        in.bytes(), in.list(SegmentFile::decode), in.list(SegmentFile::decode), idempotencyKey);
   }
 }

@@ -9,8 +9,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
 public sealed interface ReplicaRequest {
-  /** Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation. */
-  record Stage(WriteId id, Batch batch) implements ReplicaRequest {}
+  /**
+   * Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation.
+   *
+   * @param buildsOn a commit of the shard that the write may have read. It is applied first, so
+   *     that no rebuild of the ledger keeps the write without it
+   */
+  record Stage(WriteId id, Batch batch, long buildsOn) implements ReplicaRequest {}
+
+  /**
+   * Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage.
+   */
+  record Confirm(long version) implements ReplicaRequest {}
+
+  /**
+   * Asks a node how far its shards have got, for a ledger that has started cold. The shard's id is
+   * ignored.
+   */
+  record Testify() implements ReplicaRequest {}
 
   /**
    * A hint that a write has committed. It has no reply.
@@ -46,18 +62,24 @@ public sealed interface ReplicaRequest {
   /**
    * Asks a node what all its shards hold, to rebuild the ledger. The shard's id is ignored.
    *
+   * @param fence whether its shards first end their incarnations, so that they apply nothing more
+   *     that the lost ledger committed
    * @param contents whether to list graphs and predicates, which takes reading all data
-   * @param committed staged writes whose contents count too
+   * @param writes those to look for among the commits applied. If they are staged, their contents
+   *     count too
    */
-  record Survey(boolean contents, List<WriteId> committed) implements ReplicaRequest {}
+  record Survey(boolean fence, boolean contents, List<WriteId> writes) implements ReplicaRequest {}
 
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
     switch (this) {
-      case Stage(WriteId id, Batch batch) -> {
+      case Confirm(long version) -> out.number(11).number(version);
+      case Testify _ -> out.number(12);
+      case Stage(WriteId id, Batch batch, long buildsOn) -> {
         id.encode(out.number(0));
         batch.encode(out);
+        out.number(buildsOn);
       }
       case Notice notice -> {
         encodeLink(out.number(1), notice.link());
@@ -83,8 +105,8 @@ public sealed interface ReplicaRequest {
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
       case Probe _ -> out.number(9);
-      case Survey(boolean contents, List<WriteId> committed) ->
-          out.number(10).bool(contents).list(committed, (_, id) -> id.encode(out));
+      case Survey(boolean fence, boolean contents, List<WriteId> writes) ->
+          out.number(10).bool(fence).bool(contents).list(writes, (_, id) -> id.encode(out));
     }
     return out.toBytes();
   }
@@ -92,7 +114,7 @@ public sealed interface ReplicaRequest {
   /** Reads what follows the shard's id. */
   static ReplicaRequest decode(Decoder in) {
     return switch (in.natural()) {
-      case 0 -> new Stage(WriteId.decode(in), Batch.decode(in));
+      case 0 -> new Stage(WriteId.decode(in), Batch.decode(in), in.number());
       case 1 -> new Notice(decodeLink(in), in.bool() ? Batch.decode(in) : null);
       case 2 -> new Discard(WriteId.decode(in));
       case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
@@ -102,7 +124,9 @@ public sealed interface ReplicaRequest {
       case 7 -> new Borrow(in.number());
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
-      case 10 -> new Survey(in.bool(), in.list(WriteId::decode));
+      case 10 -> new Survey(in.bool(), in.bool(), in.list(WriteId::decode));
+      case 11 -> new Confirm(in.number());
+      case 12 -> new Testify();
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

@@ -2,6 +2,7 @@ package dev.hindsight.commit.protocol;
 
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Time, as the protocol sees it. It only ever triggers retries and refusals. */
@@ -15,20 +16,24 @@ public interface Timers {
         }
 
         @Override
-        public void after(long millis, Runnable task) {
+        public Runnable after(long millis, Runnable task) {
           var loop = Fiber.currentLoop();
           if (loop == null || loop.isShuttingDown()) {
             CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(task);
-          } else {
-            loop.schedule(task, millis, TimeUnit.MILLISECONDS);
+            return () -> {};
           }
+          Future<?> timer = loop.schedule(task, millis, TimeUnit.MILLISECONDS);
+          return () -> timer.cancel(false);
         }
       };
 
   /** From an arbitrary origin. */
   long nowMillis();
 
-  /** The task must not block. */
-  void after(long millis, Runnable task);
+  /**
+   * The task must not block. What is returned says that it is no longer needed, which may save a
+   * wake-up; it can still run.
+   */
+  Runnable after(long millis, Runnable task);
 }

@@ -104,7 +104,7 @@ class OldFoldersTest {
     return folder.resolve("planner/statistics.log").toFile().length() > 100;
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
         Path target = to.resolve(from.relativize(path).toString());

@@ -25,6 +25,10 @@ import java.util.function.BooleanSupplier;
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
   static final String GRAPH_BASE = "http://graphs.example";
+  static final Layout LAYOUT =
+      Layout.EMPTY
+          .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
+          .with(new LayoutChange.AddStore("b", Collections.nCopies(2, List.of("b"))));
 
   private static final List<String> HUB = List.of("hub");
 
@@ -40,13 +44,11 @@ final class SmallCluster implements AutoCloseable {
   /** Starts the replicas of these stores only. */
   SmallCluster(Path folder, List<String> running) {
     this.folder = folder;
-    Layout layout = Layout.EMPTY;
-    for (String store : List.of("a", "b")) {
-      layout =
-          layout.with(new LayoutChange.AddStore(store, Collections.nCopies(2, List.of(store))));
-    }
     Network hub = networks.start("hub");
-    keep(LedgerServer.start(folder.resolve("ledger"), HUB, hub, layout)).ready().join();
+    keep(LedgerServer.start(
+            folder.resolve("ledger"), HUB, hub, LAYOUT, ReplicaServer.witnesses(hub)))
+        .ready()
+        .join();
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     for (String store : running) {
       NettyNetwork network = networks.start(store);

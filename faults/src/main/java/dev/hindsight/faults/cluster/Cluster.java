@@ -232,10 +232,15 @@ public final class Cluster implements AutoCloseable {
   /** Deletes the nodes' data, after {@link #close}. Their logs stay. */
   public void deleteData() throws IOException, InterruptedException {
     for (String node : processes.keySet()) {
-      Programs.run("rm", "-rf", files(node).path(), backup(node).path(), clockFile(node));
+      Programs.run("rm", "-rf", files(node).path(), clockFile(node));
       Files.deleteIfExists(folder.resolve(node + ".img"));
     }
-    Programs.run("rm", "-rf", folder.resolve("replaced"), folder.resolve("saved"));
+    Programs.run(
+        "rm",
+        "-rf",
+        folder.resolve("backups"),
+        folder.resolve("replaced"),
+        folder.resolve("saved"));
   }
 
   @Override

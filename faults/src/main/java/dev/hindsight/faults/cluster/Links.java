@@ -198,6 +198,16 @@ public final class Links implements AutoCloseable {
     return () -> open.forEach(connection -> connection.held = false);
   }
 
+  /** Ends the connections that are held, and drops what is under way on them. */
+  public void resetHeldConnections() throws IOException {
+    for (Connection connection : connections) {
+      if (connection.held) {
+        connection.close();
+        connection.held = false;
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
     threads.shutdownNow();

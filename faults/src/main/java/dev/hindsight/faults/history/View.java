@@ -30,6 +30,8 @@ public record View(Shape shape, long key) {
     TAGS,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
+    /** A predicate that nobody writes, so that no store is asked. */
+    NOTHING,
     /** The triples of one named graph. */
     GRAPH,
     /** The same by the Graph Store Protocol. */

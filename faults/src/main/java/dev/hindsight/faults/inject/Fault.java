@@ -53,7 +53,10 @@ public enum Fault {
   MIRRORED_JOIN,
   RELOAD,
   SLOW_LEADER,
-  LOST_LEDGER;
+  LOST_LEDGER,
+  CRASH_AND_LOST_LEDGER,
+  LOST_LEDGER_AND_GATEWAYS,
+  ROLLED_BACK_LEDGER;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

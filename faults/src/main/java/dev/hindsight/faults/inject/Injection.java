@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.locks.Lock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -69,7 +68,10 @@ final class Injection {
         Thread.sleep(Duration.ofSeconds(outage() ? 0 : 80));
       }
       case LEDGER_DOWN -> kill(fault, mostOfTheLedger());
-      case LOST_LEDGER -> loseLedger();
+      case LOST_LEDGER -> ledger().lose(mostOfTheLedger());
+      case CRASH_AND_LOST_LEDGER -> ledger().loseInACrash();
+      case LOST_LEDGER_AND_GATEWAYS -> ledger().loseWithGateways();
+      case ROLLED_BACK_LEDGER -> ledger().rollBack();
       case STORE_DOWN -> {
         String store = any(status.shards()).store();
         kill(fault, status.names(n -> n.shards().stream().anyMatch(s -> s.store().equals(store))));
@@ -179,6 +181,10 @@ final class Injection {
     return new FileFaults(operator(), workload, status, random);
   }
 
+  private LedgerLosses ledger() {
+    return new LedgerLosses(operator(), workload, status, random);
+  }
+
   private NodeChanges nodes() {
     return new NodeChanges(operator(), workload, status, random);
   }
@@ -225,26 +231,6 @@ final class Injection {
   private List<String> mostOfTheLedger() {
     List<String> members = shuffled(status.withRole("ledger"));
     return members.subList(0, random.nextInt(members.size() / 2 + 1, members.size() + 1));
-  }
-
-  /** Beyond the fault model. A rebuild may forget recent keys, so no write is repeated over it. */
-  private void loseLedger() throws IOException, InterruptedException {
-    List<String> lost = mostOfTheLedger();
-    Lock noRepeats = workload.noRepeats();
-    noRepeats.lock();
-    try {
-      kill(Fault.LOST_LEDGER, lost);
-      for (String member : lost) {
-        new NodeFolder(cluster.files(member).path().resolve("ledger")).empty();
-      }
-      cluster.start(lost);
-      // Clients meet the empty members, once those listen.
-      Nemesis.await(cluster, node -> !node.state().equals("unreachable"));
-      Thread.sleep(random.nextInt(5000));
-      log.accept(operator().run("ledger-rebuild").replace('\n', ' '));
-    } finally {
-      noRepeats.unlock();
-    }
   }
 
   /** Two sides that cannot hear each other, with perhaps one node that hears both. */

@@ -139,14 +139,19 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
   }
 
   static void awaitReady(Cluster cluster) throws IOException, InterruptedException {
-    await(cluster, node -> node.state().equals("ready"));
+    await(cluster, _ -> true, node -> node.state().equals("ready"));
   }
 
-  static void await(Cluster cluster, Predicate<Status.Node> wanted)
+  /** Waits until those that are chosen by name are as wanted. */
+  static void await(Cluster cluster, Predicate<String> chosen, Predicate<Status.Node> wanted)
       throws IOException, InterruptedException {
     long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
     while (true) {
-      Status status = cluster.status();
+      Status all = cluster.status();
+      Status status =
+          new Status(
+              all.gateways(),
+              all.nodes().stream().filter(node -> chosen.test(node.name())).toList());
       requireRunning(status);
       List<String> waiting =
           status.nodes().stream()

@@ -20,12 +20,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /** Sends single reads and writes, from any thread, and keeps the record of all. */
@@ -59,9 +55,6 @@ final class Recorder {
   private final AtomicLong writeIds = new AtomicLong();
   private final Collection<Read> reads = new ConcurrentLinkedQueue<>();
   private final Collection<Write> writes = new ConcurrentLinkedQueue<>();
-
-  /** Each write that may be repeated holds it for reading. */
-  private final ReadWriteLock repeats = new ReentrantReadWriteLock(true);
 
   Recorder(Gateways gateways, Requests requests) {
     this.gateways = gateways;
@@ -114,22 +107,6 @@ final class Recorder {
     return read;
   }
 
-  /** Once it has been taken, and until it is released, no write is repeated or waits to be. */
-  Lock noRepeats() {
-    return repeats.writeLock();
-  }
-
-  Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
-    if (repeat == Repeat.NEVER || !repeats.readLock().tryLock(0, TimeUnit.SECONDS)) {
-      return send(firstGateway, change, Repeat.NEVER);
-    }
-    try {
-      return send(firstGateway, change, repeat);
-    } finally {
-      repeats.readLock().unlock();
-    }
-  }
-
   private Request request(long id, Change change, Repeat repeat) {
     String method = "POST";
     String target = change.isBulk() ? "/load?" : "/update?";
@@ -148,7 +125,7 @@ final class Recorder {
     return new Request(method, target, headers, requests.body(id, change));
   }
 
-  private Write send(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
+  Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
     long id = writeIds.incrementAndGet();
     Request request = request(id, change, repeat);
     List<Exchange> attempts = new ArrayList<>();

@@ -33,7 +33,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 
 /** The open-loop mix of reads and writes. */
@@ -210,9 +209,11 @@ public final class Workload implements AutoCloseable {
     return pairs;
   }
 
-  /** While it is held, no write is sent a second time. */
-  public Lock noRepeats() {
-    return recorder.noRepeats();
+  /** Asks each gateway something that it can answer from the catalog alone. */
+  public void askOfNoStore() throws InterruptedException {
+    for (int gateway : gateways.inUse()) {
+      recorder.read(gateway, new View(Shape.NOTHING, 0), Mode.UNCACHED);
+    }
   }
 
   public Requests requests() {

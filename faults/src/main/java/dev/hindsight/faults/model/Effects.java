@@ -89,7 +89,7 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL, PAIRS -> Digest.ofRow(row);
+      case JOIN, PARTS, ENTRY, SCAN, ROLL, PAIRS, NOTHING -> Digest.ofRow(row);
       case COUNT, COUNT_EXISTS, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case BALANCES -> {

@@ -68,6 +68,7 @@ public final class Requests {
       case TAGS -> expand(Tags.query(key));
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
       case GRAPH_GET -> "";
+      case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
       case ROLL -> expand(Roll.QUERY);
       case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
       case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
@@ -10,18 +9,15 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
-import java.util.function.UnaryOperator;
 
 /**
  * The parts that requests work with.
  *
- * @param confirmBlank given a blank catalog, waits for one that the replicas bear out, or throws
  * @param workers for blocking work; lanes bound how much of it there is
  * @param parsers a few threads with deep stacks, for long texts
  */
 public record Backend(
     LedgerClient ledger,
-    UnaryOperator<Catalog> confirmBlank,
     QueryRunner runner,
     HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,

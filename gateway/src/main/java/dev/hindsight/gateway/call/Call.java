@@ -124,8 +124,7 @@ public final class Call implements AutoCloseable {
 
   /** Waits for a snapshot that was asked for since this call arrived, and makes it its own. */
   Catalog adopt(CompletableFuture<Catalog> snapshot) {
-    Catalog fresh = exchange.await(snapshot);
-    catalog = fresh.isBlank() ? backend.confirmBlank().apply(fresh) : fresh;
+    catalog = exchange.await(snapshot);
     return catalog;
   }
 

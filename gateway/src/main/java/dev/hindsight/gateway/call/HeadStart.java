@@ -79,7 +79,6 @@ public final class HeadStart {
     long restNanos = nowNanos - lastAskedNanos;
     lastAskedNanos = nowNanos;
     if (known == null
-        || known.isBlank()
         || restNanos > LONGEST_REST_NANOS
         || backend.running().size() > MOST_RUNNING_CALLS) {
       return false;

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds out, by asking them, whether the ledger and the replicas can answer. */
 public final class Readiness {
   private static final long PROBE_MILLIS = 1000;
-  private static final long LEAST_CONFIRM_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** A new gateway must first shake hands with each node, in code that is not compiled yet. */
-  private static final long CONFIRM_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(150);
-
-  private static final long CONFIRM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * What one round of asking found.
@@ -66,24 +59,9 @@ public final class Readiness {
       return shards(store).allMatch(shard -> servingVoters(shard) >= shard.majority());
     }
 
-    /** Whether a majority of each of its shards serves, and no copy is ahead of the catalog. */
-    boolean bearsOut(Store store) {
-      return isWritable(store)
-          && shards(store)
-              .allMatch(
-                  shard ->
-                      serving(shard).values().stream()
-                          .allMatch(
-                              version ->
-                                  version <= requireNonNull(catalog).lastCommit(shard.id())));
-    }
-
     /** Whether this gateway can answer from at least one store. */
     boolean servesAny() {
-      return catalog != null
-          && (catalog.isBlank()
-              ? stores().stream().allMatch(this::bearsOut)
-              : stores().stream().anyMatch(this::isReadable));
+      return stores().stream().anyMatch(this::isReadable);
     }
 
     List<Store> stores() {
@@ -94,9 +72,7 @@ public final class Readiness {
       if (catalog == null) {
         return "the ledger is unreachable";
       }
-      if (catalog.isBlank() && !servesAny()) {
-        return "the ledger knows of no write, and not every shard confirms that";
-      }
+
       String down =
           stores().stream()
               .filter(store -> !isReadable(store) || !isWritable(store))
@@ -128,40 +104,6 @@ public final class Readiness {
   public Readiness(Network network, LedgerClient ledger) {
     this.network = network;
     this.ledger = ledger;
-  }
-
-  /**
-   * A ledger whose members were all wiped looks like a new one, and a query on it would ask no
-   * replica. So a blank catalog counts only if every shard says that it is empty too. It waits.
-   */
-  public Catalog confirmBlank(Catalog blank) {
-    long start = System.nanoTime();
-    long patienceNanos = patienceNanos(blank, network);
-    Catalog catalog = blank;
-    while (catalog.isBlank()) {
-      Survey survey = Fiber.await(probe(catalog));
-      if (survey.servesAny()) {
-        break;
-      }
-      if (System.nanoTime() - start > patienceNanos) {
-        throw new HindsightException(
-            ErrorCode.NOT_READY,
-            "the ledger knows of no write, and not every shard confirms that: start the nodes that are down, or rebuild the ledger if it has lost its data");
-      }
-      Fiber.sleepNanos(CONFIRM_PAUSE_NANOS);
-      catalog = Fiber.await(ledger.snapshot());
-    }
-    return catalog;
-  }
-
-  static long patienceNanos(Catalog catalog, Network network) {
-    long nodes =
-        catalog.layout().shards().stream()
-            .flatMap(shard -> shard.nodes().stream())
-            .filter(node -> !network.sharesMachine(node))
-            .distinct()
-            .count();
-    return Math.max(LEAST_CONFIRM_NANOS, nodes * CONFIRM_NANOS_PER_NODE);
   }
 
   /** Callers share a round that is under way, so asking often costs the cluster little. */

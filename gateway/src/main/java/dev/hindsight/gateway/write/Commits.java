@@ -15,8 +15,6 @@ import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.Secrets;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -50,9 +48,8 @@ public final class Commits {
     String named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
     // A store's id and name never change, so any catalog that has the store will do.
-    // A blank one must be confirmed, or a write to an empty shard would hide a lost ledger.
-    boolean usable =
-        known != null && !known.isBlank() && (named == null || known.layout().store(named) != null);
+
+    boolean usable = known != null && (named == null || known.layout().store(named) != null);
     Layout layout = (usable ? requireNonNull(known) : call.catalog()).layout();
     store = named == null ? layout.store(0) : call.rights().writableStore(layout, named);
     key = idempotencyKey(call, content);
@@ -110,14 +107,12 @@ public final class Commits {
       return write.getAsLong();
     } catch (HindsightException failure) {
       boolean ofTheData = failure.code().httpStatus() < ErrorCode.OVERLOADED.httpStatus();
-      if (!key.isEmpty()
-          && ofTheData
-          && Fiber.await(call.backend().ledger().submit(new Command.Recall(key)))
-              instanceof Outcome.Duplicate(long version)) {
-        call.exchange().response().header(Call.VERSION, version);
-        return version;
+      if (key.isEmpty() || !ofTheData) {
+        throw failure;
       }
-      throw failure;
+      long version = Fiber.await(call.backend().writer().recall(key)).orElseThrow(() -> failure);
+      call.exchange().response().header(Call.VERSION, version);
+      return version;
     }
   }
 

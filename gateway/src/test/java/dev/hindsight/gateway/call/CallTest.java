@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,7 +65,6 @@ class CallTest {
     backend =
         new Backend(
             ledger,
-            UnaryOperator.identity(),
             runner,
             new HeadStart(new ResultCache(runner), false),
             _ -> predictedMicros,

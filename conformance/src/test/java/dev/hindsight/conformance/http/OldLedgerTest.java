@@ -1,0 +1,69 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.LedgerAdmin;
+import dev.hindsight.replica.LedgerRebuild;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A ledger that starts on an empty or an old folder. */
+@Timeout(180)
+class OldLedgerTest {
+  private static final String ASK = "ASK { ?s <urn:new> ?o }";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersNothingUntilEveryStoreHasConfirmedIt(boolean wiped) throws Exception {
+    Path ledger = folder.resolve("ledger");
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      OldFoldersTest.copy(ledger, folder.resolve("old"));
+      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:new> 1 } }").ok();
+    }
+    Folders.delete(ledger);
+    if (!wiped) {
+      Files.move(folder.resolve("old"), ledger);
+    }
+
+    try (SmallCluster cluster = new SmallCluster(folder, wiped ? List.of() : List.of("a"))) {
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      assertEquals("503 STORE_UNREACHABLE", client.query(ASK).problem());
+      assertTrue(client.query(ASK).body().contains("store b"));
+      // A write to a store that has lost nothing must not make the ledger look sound.
+      assertEquals(503, client.update("INSERT DATA { <urn:s> <urn:p> 2 }").status());
+      assertEquals(503, client.get("/data").status());
+      assertEquals("503 NOT_READY", client.get("/ready?stores=any").problem());
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      LedgerAdmin admin = new LedgerAdmin(cluster.networks.start("operator"), List.of("hub"));
+      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+      LedgerRebuild.run(
+          cluster.networks.start("operator"),
+          List.of("hub"),
+          SmallCluster.LAYOUT,
+          LedgerRebuild.Absent.NONE,
+          List.of());
+      SmallCluster.await(() -> client.get("/ready").status() == 200);
+      assertEquals(List.of("urn:s"), client.rows("SELECT ?s { ?s <urn:new> ?o }"));
+    }
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      new LedgerAdmin(cluster.networks.start("operator"), List.of("hub")).override(Set.of("b"));
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
+      assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:p> ?o }"));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.hindsight.core;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
+
+/**
+ * A kind of file that is written and read whole: a marker as a string, a format number, the
+ * content, and a CRC-32C of all that in eight bytes. A crash leaves the old file or the new.
+ */
+public record SealedFile(String marker, int format) {
+  public void write(Path file, Consumer<Encoder> content) throws IOException {
+    Encoder out = new Encoder().string(marker).number(format);
+    content.accept(out);
+    out.fixed(checksum(out.array(), out.size()));
+    Path part = file.resolveSibling(file.getFileName() + ".tmp");
+    try {
+      Files.write(part, out.toBytes());
+      Folders.sync(part);
+      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(part);
+    }
+    Folders.sync(requireNonNull(file.getParent()));
+  }
+
+  /** Gives the content. It fails if the file is damaged, or of another kind or format. */
+  public Decoder read(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length - Long.BYTES;
+    Decoder in = new Decoder(bytes, 0, length);
+    if (length < 0
+        || new Decoder(bytes, length, Long.BYTES).fixed() != checksum(bytes, length)
+        || !in.string().equals(marker)
+        || in.number() != format) {
+      throw new IOException(file + " is not an intact " + marker + " file of format " + format);
+    }
+    return in;
+  }
+
+  private static long checksum(byte[] bytes, int length) {
+    return Integer.toUnsignedLong(Checksums.of(bytes, length));
+  }
+}
