@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A lone writer never waits. Every method runs on the replica's {@link Serial}.
  */
 final class Confirmations {
-  private static final long LINGER_MILLIS = Long.getLong("linger", 25);
+  private static final long LINGER_MILLIS = 25;
 
   /** For so long after two writes overlapped, more are expected. */
   private static final long SHARED_MILLIS = 1_000;

@@ -101,7 +101,7 @@ public final class LedgerRebuild {
         contents(layout, shards),
         settings,
         absent.stores());
-    return staged.size() - committed.size();
+    return (long) staged.size() - committed.size();
   }
 
   private static List<Answer> survey(
