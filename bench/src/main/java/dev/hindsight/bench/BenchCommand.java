@@ -3,6 +3,7 @@ package dev.hindsight.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Loader;
 import dev.hindsight.bench.driver.Processes;
 import dev.hindsight.bench.graph.Graph;
@@ -160,6 +161,7 @@ public final class BenchCommand {
   void verify(
       @Mixin WorkloadOptions options,
       @Mixin ServerOptions server,
+      @Mixin CopiesOption copies,
       @Option(
               names = "--shapes",
               paramLabel = "DIR",
@@ -183,8 +185,8 @@ public final class BenchCommand {
     Report report = new Report();
     var one = new Driver.Options(1, 1, false, Duration.ofMinutes(1));
     try (Driver driver = new Driver(server.endpoints(), traffic, new Processes(), one)) {
-      driver.check(queries, "&cache=off", Tallies.QUERIES, report);
-      driver.check(queries, "&cache=off&planner=baseline", Tallies.BASELINE, report);
+      driver.check(queries, Load.fields(true, copies.off, false), Tallies.QUERIES, report);
+      driver.check(queries, Load.fields(true, copies.off, true), Tallies.BASELINE, report);
     }
     report
         .totals

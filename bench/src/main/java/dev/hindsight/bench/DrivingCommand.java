@@ -9,6 +9,7 @@ import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
 import dev.hindsight.bench.report.Tallies;
+import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.traffic.FolderTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.Traffic;
@@ -32,6 +33,7 @@ abstract class DrivingCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin ServerOptions server = new ServerOptions();
+  @Mixin CopiesOption copies = new CopiesOption();
 
   @Option(
       names = "--shapes",
@@ -143,7 +145,8 @@ abstract class DrivingCommand implements Callable<Integer> {
   }
 
   Load load(double rate, int clients, int warmupSeconds, int seconds) {
-    return new Load(rate, clients, warmupSeconds, seconds, writeShare, 0, !cache, Map.of());
+    return new Load(
+        rate, clients, warmupSeconds, seconds, writeShare, 0, !cache, copies.off, Map.of());
   }
 
   /** Prints a line each second, unless that is switched off. */
@@ -151,7 +154,9 @@ abstract class DrivingCommand implements Callable<Integer> {
     PrintWriter err = requireNonNull(spec).commandLine().getErr();
     return (second, tallies) -> {
       if (!quiet) {
-        err.printf("%4d s %s%n", second, Summary.line(tallies.get(Tallies.QUERIES))).flush();
+        Tally queries = tallies.get(Tallies.QUERIES);
+        err.printf("%4d s %s  %s%n", second, Summary.line(queries), Summary.served(queries))
+            .flush();
       }
     };
   }

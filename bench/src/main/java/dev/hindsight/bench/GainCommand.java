@@ -8,6 +8,7 @@ import dev.hindsight.bench.scenario.Gain;
 import dev.hindsight.bench.scenario.Targets;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
     name = "gain",
     mixinStandardHelpOptions = true,
     description =
-        "Measure peak throughput with learning over that with planner=baseline, alternating.")
+        "Measure peak throughput with learning over that with planner=baseline, and with serving copies over that with copies=off, alternating.")
 final class GainCommand extends DrivingCommand {
   @Option(names = "--clients", description = "Queries in flight. Default: 256.")
   int clients = 256;
@@ -24,7 +25,8 @@ final class GainCommand extends DrivingCommand {
       names = "--learn",
       paramLabel = "TIME",
       converter = Seconds.class,
-      description = "Time to learn first, with an eighth of the clients. Default: 60s.")
+      description =
+          "Time to learn first, with an eighth of the clients, both without copies and with them. Default: 60s.")
   int learnSeconds = 60;
 
   @Option(
@@ -45,7 +47,10 @@ final class GainCommand extends DrivingCommand {
     Targets targets = new Targets(out());
     Load learning = load(0, Math.max(1, clients / 8), 0, Math.max(1, learnSeconds));
     if (learnSeconds > 0) {
-      BenchCommand.requireCorrect(List.of(driver.run(learning, progress())));
+      // The stores' processes warm up only on queries that reach them.
+      for (Load load : Stream.of(learning.withoutCopies(), learning).distinct().toList()) {
+        BenchCommand.requireCorrect(List.of(driver.run(load, progress())));
+      }
     }
     boolean hostile = shapesFolder == null && workloadOptions.name.equals("hostile");
     Report last = new Gain(driver, targets).run(load(0, clients, 2, seconds), rounds, hostile);

@@ -76,7 +76,10 @@ final class LadderCommand extends DrivingCommand {
             driver.run(load(rate, clients, WARMUP_SECONDS, stepSeconds), start, progress());
         reports.add(report);
         report.write(folder.resolve((step + 1) + ".json"));
-        out().printf("%,9.0f/s queries %s%n", rate, Summary.line(report.queries()));
+        out()
+            .printf(
+                "%,9.0f/s queries %s  %s%n",
+                rate, Summary.line(report.queries()), Summary.served(report.queries()));
         out()
             .printf("%12swrites  %s%n", "", Summary.line(report.totals.get(Tallies.WRITES)))
             .flush();

@@ -86,7 +86,8 @@ public final class Showcase {
     int draws = Math.clamp((long) (queriesPerSecond * seconds), 1, MOST_DRAWS);
     Traffic traffic = new ModelTraffic(workload, new ModelTraffic.Options(draws, 0, false));
     Load load =
-        new Load(queriesPerSecond, 0, 0, seconds, WRITE_SHARE, BASELINE_SHARE, true, Map.of());
+        new Load(
+            queriesPerSecond, 0, 0, seconds, WRITE_SHARE, BASELINE_SHARE, true, false, Map.of());
     var options = new Driver.Options(CONNECTIONS, 1, false, Duration.ofSeconds(10));
     AtomicReference<Tallies> interval = new AtomicReference<>(new Tallies());
     try (Driver driver = new Driver(endpoints, traffic, new Processes(), options)) {

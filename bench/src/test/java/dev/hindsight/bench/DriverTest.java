@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class DriverTest {
-  private static final Load LOAD = new Load(100, 0, 0, 1, 1, 0.3, true, Map.of());
+  private static final Load LOAD = new Load(100, 0, 0, 1, 1, 0.3, true, false, Map.of());
   private static final Workload WORKLOAD = Workload.of(Workload.Name.HOSTILE, 100_000, 3);
   private static final Traffic TRAFFIC =
       new ModelTraffic(WORKLOAD, new ModelTraffic.Options(300, 0, false));
@@ -71,7 +71,7 @@ class DriverTest {
 
   @Test
   void writesCanOutnumberQueries() throws IOException {
-    Report report = run(Fault.NONE, new Load(2, 0, 0, 1, 50, 0, true, Map.of()), false);
+    Report report = run(Fault.NONE, new Load(2, 0, 0, 1, 50, 0, true, false, Map.of()), false);
 
     assertTrue(report.correct());
     assertTrue(report.totals.get(Tallies.WRITES).answered() > 3 * report.queries().requests() + 10);
@@ -79,7 +79,7 @@ class DriverTest {
 
   @Test
   void aClosedLoopWorksOverGet() throws IOException {
-    Report report = run(Fault.NONE, new Load(0, 3, 0, 1, 0, 0, true, Map.of()), true);
+    Report report = run(Fault.NONE, new Load(0, 3, 0, 1, 0, 0, true, false, Map.of()), true);
 
     assertEquals(Set.of(), report.problems);
     assertEquals(report.queries().requests(), report.queries().count(Count.VERIFIED));
@@ -138,7 +138,7 @@ class DriverTest {
   @Test
   void queriesToASilentGatewayFailUnlessTheyAreResent() throws IOException {
     judge.fault = Fault.NONE;
-    Load load = new Load(20, 0, 0, 1, 0, 0, true, Map.of());
+    Load load = new Load(20, 0, 0, 1, 0, 0, true, false, Map.of());
     for (Duration resendAfter : List.of(Duration.ZERO, Duration.ofMillis(200))) {
       var options =
           new Driver.Options(

@@ -20,6 +20,7 @@ public record Load(
     double writeShare,
     double baselineShare,
     boolean cacheOff,
+    boolean copiesOff,
     Map<String, String> groups) {
   public Load {
     if (!(rate > 0 || (rate == 0 && clients > 0)) || rate > 10_000_000) {
@@ -39,25 +40,61 @@ public record Load(
 
   public Load at(double newRate) {
     return new Load(
-        newRate, clients, warmupSeconds, seconds, writeShare, baselineShare, cacheOff, groups);
+        newRate,
+        clients,
+        warmupSeconds,
+        seconds,
+        writeShare,
+        baselineShare,
+        cacheOff,
+        copiesOff,
+        groups);
   }
 
   public Load lasting(int newWarmupSeconds, int newSeconds) {
     return new Load(
-        rate, clients, newWarmupSeconds, newSeconds, writeShare, baselineShare, cacheOff, groups);
+        rate,
+        clients,
+        newWarmupSeconds,
+        newSeconds,
+        writeShare,
+        baselineShare,
+        cacheOff,
+        copiesOff,
+        groups);
   }
 
   public Load withBaseline(double share) {
-    return new Load(rate, clients, warmupSeconds, seconds, writeShare, share, cacheOff, groups);
+    return new Load(
+        rate, clients, warmupSeconds, seconds, writeShare, share, cacheOff, copiesOff, groups);
+  }
+
+  public Load withoutCopies() {
+    return new Load(
+        rate, clients, warmupSeconds, seconds, writeShare, baselineShare, cacheOff, true, groups);
   }
 
   public Load grouped(Map<String, String> newGroups) {
     return new Load(
-        rate, clients, warmupSeconds, seconds, writeShare, baselineShare, cacheOff, newGroups);
+        rate,
+        clients,
+        warmupSeconds,
+        seconds,
+        writeShare,
+        baselineShare,
+        cacheOff,
+        copiesOff,
+        newGroups);
   }
 
   /** The form fields that follow a query. */
   public String fields(boolean baseline) {
-    return (cacheOff ? "&cache=off" : "") + (baseline ? "&planner=baseline" : "");
+    return fields(cacheOff, copiesOff, baseline);
+  }
+
+  public static String fields(boolean cacheOff, boolean copiesOff, boolean baseline) {
+    return (cacheOff ? "&cache=off" : "")
+        + (copiesOff ? "&copies=off" : "")
+        + (baseline ? "&planner=baseline" : "");
   }
 }

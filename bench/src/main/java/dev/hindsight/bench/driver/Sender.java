@@ -8,6 +8,7 @@ import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.report.Tally.Count;
+import dev.hindsight.bench.report.Tally.Served;
 import dev.hindsight.bench.traffic.BulkFile;
 import dev.hindsight.bench.traffic.Query;
 import dev.hindsight.bench.traffic.Query.Verdict;
@@ -34,6 +35,7 @@ final class Sender {
   private static final int MOST_ERROR_EXAMPLES = 2;
   private static final AsciiString PLAN = AsciiString.cached("hindsight-plan");
   private static final AsciiString PLAN_SOURCE = AsciiString.cached("hindsight-plan-source");
+  private static final AsciiString SERVED = AsciiString.cached("hindsight-served");
   private static final byte[] NO_FIELDS = {};
 
   /** Completes once the time is up and every request has its outcome. */
@@ -247,7 +249,11 @@ final class Sender {
       String plan = head.headers().get(PLAN);
       boolean changed = plan != null && !baseline && query.changedPlan(plan);
       boolean learned = head.headers().contains(PLAN_SOURCE, "learned", false);
+      Served served = Served.of(head.headers().get(SERVED));
       return tally -> {
+        if (served != null) {
+          tally.servedBy(served);
+        }
         tally.count(Count.BYTES, length);
         tally.count(Count.WRONG, verdict == Verdict.WRONG ? 1 : 0);
         tally.count(Count.VERIFIED, verdict == Verdict.CONSISTENT ? 0 : 1);

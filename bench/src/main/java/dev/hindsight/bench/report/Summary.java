@@ -1,10 +1,12 @@
 package dev.hindsight.bench.report;
 
 import dev.hindsight.bench.report.Tally.Count;
+import dev.hindsight.bench.report.Tally.Served;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Prints measurements for people. */
@@ -27,6 +29,17 @@ public final class Summary {
             tally.count(Count.WRONG));
   }
 
+  /** The shares of the answers by what served them, or nothing if the server does not say. */
+  public static String served(Tally tally) {
+    return Stream.of(Served.values())
+        .filter(source -> tally.served(source) > 0)
+        .map(
+            source ->
+                "%.1f%% %s"
+                    .formatted(100.0 * tally.served(source) / tally.answered(), source.label))
+        .collect(Collectors.joining(", "));
+  }
+
   public static void print(Report report, PrintWriter out) {
     Tally queries = report.queries();
     double answered = Math.max(1, queries.answered());
@@ -47,6 +60,9 @@ public final class Summary {
                 + report.baselineShapes.get("one-off").answered())
             / answered,
         100 * queries.count(Count.LEARNED) / answered);
+    if (!served(queries).isEmpty()) {
+      out.println("  served by: " + served(queries));
+    }
     slowest(report).stream()
         .limit(3)
         .forEach(

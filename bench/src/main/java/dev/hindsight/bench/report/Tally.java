@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes and latencies of some requests. One that got no answer is infinitely slow. */
 public final class Tally {
@@ -30,8 +31,32 @@ public final class Tally {
     BYTES
   }
 
+  /** What answered a query, as the {@code Hindsight-Served} header says. */
+  public enum Served {
+    CACHE,
+    COPY,
+    FORWARDED,
+    MIXED,
+    STORES;
+
+    private static final Served[] ALL = values();
+
+    final String label = name().toLowerCase(Locale.ROOT);
+
+    /** What a header names, or null if there is none or it names something else. */
+    public static @Nullable Served of(@Nullable String header) {
+      for (Served source : ALL) {
+        if (source.label.equals(header)) {
+          return source;
+        }
+      }
+      return null;
+    }
+  }
+
   private final Histogram micros = new Histogram(2);
   private final long[] counts = new long[Count.values().length];
+  private final long[] served = new long[Served.ALL.length];
 
   public void answered(long latencyMicros) {
     micros.recordValue(latencyMicros);
@@ -47,6 +72,14 @@ public final class Tally {
 
   public long count(Count what) {
     return counts[what.ordinal()];
+  }
+
+  public void servedBy(Served source) {
+    served[source.ordinal()]++;
+  }
+
+  public long served(Served source) {
+    return served[source.ordinal()];
   }
 
   public long unanswered() {
@@ -74,6 +107,7 @@ public final class Tally {
   public Tally add(Tally other) {
     micros.add(other.micros);
     Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
+    Arrays.setAll(served, i -> served[i] + other.served[i]);
     return this;
   }
 
@@ -84,6 +118,13 @@ public final class Tally {
     for (Count what : Count.values()) {
       json.put(what.name().toLowerCase(Locale.ROOT), count(what));
     }
+    Map<String, Long> sources = new LinkedHashMap<>();
+    for (Served source : Served.ALL) {
+      if (served(source) > 0) {
+        sources.put(source.label, served(source));
+      }
+    }
+    json.put("served", sources);
     json.put("p50_ms", millis(50));
     json.put("p99_ms", millis(99));
     json.put("p999_ms", millis(99.9));
@@ -103,6 +144,7 @@ public final class Tally {
     for (Count what : Count.values()) {
       tally.count(what, json.required(what.name().toLowerCase(Locale.ROOT)).asLong());
     }
+    Arrays.setAll(tally.served, i -> json.path("served").path(Served.ALL[i].label).asLong());
     return tally;
   }
 }

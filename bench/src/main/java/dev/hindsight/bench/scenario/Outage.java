@@ -36,7 +36,16 @@ public final class Outage {
   /** The load's seconds are those without planners. */
   public Result run(Load load, Targets targets, Driver.Listener progress) throws IOException {
     Load peak =
-        new Load(0, CLIENTS, 2, PEAK_SECONDS, load.writeShare(), 0, load.cacheOff(), Map.of());
+        new Load(
+            0,
+            CLIENTS,
+            2,
+            PEAK_SECONDS,
+            load.writeShare(),
+            0,
+            load.cacheOff(),
+            load.copiesOff(),
+            Map.of());
     Report before = targets.keep(driver.run(peak, progress));
     Counters counters = Counters.read(driver);
     int end = WINDOW_SECONDS + load.seconds();
