@@ -75,6 +75,9 @@ Each was switched off and on inside one running cluster, on 7 cores. Figures are
 I had hoped for some of the stand-in's 3.1 rounds, and got none. A join is local only where each pattern has one source, and only three pairs of its 24 stores are mirrored.
 Even on biomed, with the four mirrors chosen for its plans, three of 30 shapes gained.
 
+Mirrored joins were removed; 89dfa10 is the last commit that has them. Besides gaining nothing, they broke P4 with the result cache: a query that was to be
+cached ran the join apart, while its trials ran it together, so a plan that won on trials took 3.2 ms against the baseline's 1.8. A [serving copy](serving-copies.md) makes every join local.
+
 ## Updates
 
 An update's WHERE clause does without the proof between patterns. If pattern A was never sent to a

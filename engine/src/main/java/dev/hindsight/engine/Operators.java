@@ -40,7 +40,7 @@ public final class Operators {
       case Plan.Distinct(var input, var slots) -> new DistinctOperator(compile(input), slots);
       case Plan.Window(var input, var offset, var limit) ->
           new WindowOperator(compile(input), offset, limit);
-      case Plan.Beside beside -> new BesideOperator(beside, compile(beside.body()));
+
       case Plan.External(var operator) -> operator;
     };
   }

@@ -110,14 +110,6 @@ public sealed interface Plan {
 
   record Window(Plan input, long offset, long limit) implements Plan {}
 
-  /**
-   * Runs a plan in the second shard that the request names. It numbers rows in {@code origin}.
-   *
-   * @param inputs the slots that the plan may read from its input
-   * @param outputs the slots that it may bind, and that are read after it
-   */
-  record Beside(Plan body, int[] inputs, int[] outputs, int origin) implements Plan {}
-
   /** An operator that only a gateway has. */
   record External(Operator operator) implements Plan {}
 

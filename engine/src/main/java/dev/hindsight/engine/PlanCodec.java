@@ -57,8 +57,7 @@ public final class PlanCodec {
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
       case Plan.Correlated(var body, var keys, var slots) ->
           write(out.number(17), body).ints(keys).ints(slots);
-      case Plan.Beside(var body, var inputs, var outputs, var origin) ->
-          write(out.number(18), body).ints(inputs).ints(outputs).number(origin);
+      
       case Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows) ->
           out.number(19)
               .list(members, PlanCodec::member)
@@ -66,6 +65,7 @@ public final class PlanCodec {
               .ints(kept)
               .bool(distinct)
               .number(blindRows);
+
       case Plan.External _ ->
           throw new IllegalArgumentException("only a gateway can run this plan");
     };
@@ -116,10 +116,11 @@ public final class PlanCodec {
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
-      case 18 -> new Plan.Beside(child.get(), in.ints(), in.ints(), in.natural());
+      
       case 19 ->
           new Plan.Conjunction(
               in.list(_ -> member(child.get(), in)), in.ints(), in.ints(), in.bool(), in.natural());
+
       default -> throw Decoder.malformed("unknown kind of plan");
     };
   }

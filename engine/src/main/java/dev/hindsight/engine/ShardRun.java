@@ -3,7 +3,6 @@ package dev.hindsight.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
@@ -31,7 +30,6 @@ public abstract class ShardRun extends Run implements Terms {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
-  private @Nullable ShardRun beside;
   private long probes;
   private long entries;
 
@@ -85,45 +83,6 @@ public abstract class ShardRun extends Run implements Terms {
           view.warmReads(ids, from, to);
         }
       }
-    }
-  }
-
-  /** Lets {@link Plan.Beside} read a second shard, whose look-ups this run does not hear of. */
-  public final void setBeside(ShardView other, Term[] parameters, Dataset dataset) {
-    beside =
-        new ShardRun(other, parameters, dataset, nowMillis(), rowsIn().length) {
-          @Override
-          protected void probing(int subject, int predicate, int object) {}
-
-          @Override
-          protected void breathe() {
-            ShardRun.this.breathe();
-          }
-
-          @Override
-          protected Deadline deadline() {
-            return ShardRun.this.deadline();
-          }
-        };
-  }
-
-  final ShardRun beside() {
-    if (beside == null) {
-      throw Decoder.malformed("a plan reads a second shard, and the request names none");
-    }
-    return beside;
-  }
-
-  /** Moves what another run has counted to this one. */
-  final void takeCounts(ShardRun other) {
-    probes += other.probes;
-    entries += other.entries;
-    other.probes = 0;
-    other.entries = 0;
-    for (int item = 0; item < rowsIn().length; item++) {
-      count(item, other.rowsIn()[item], other.rowsOut()[item]);
-      other.rowsIn()[item] = 0;
-      other.rowsOut()[item] = 0;
     }
   }
 

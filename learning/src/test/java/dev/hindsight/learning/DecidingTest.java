@@ -6,17 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryEngine;
-import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -175,30 +172,6 @@ class DecidingTest {
     search();
 
     assertEquals(1, count("plans_adopted"));
-  }
-
-  @Test
-  void workThatAMirrorWastedIsNotHeldAgainstThePlanInUse() {
-    stores.mirror(1, 0);
-    stores.holdBackMirrors();
-    prepare();
-    Selection selection = baseline(cheap);
-    cell.selection.set(selection);
-    Recorder recorder = new Recorder();
-    Execution execution = new Execution(engine, selector, recorder, cell, selection, query);
-    Fiber.start(stores.loops().next(), () -> execution.run(ResultSink.DISCARD)).join();
-    intake.take(recorder.takeWhole(), System.nanoTime());
-    Trial trial =
-        new Trial(
-            engine, cell, stores.catalog(), Trial.BUDGET_MICROS, Deadline.afterMillis(60_000));
-    List<Panel.Recent> panel = cell.study.panel.shuffled();
-
-    Contest contest =
-        Fiber.start(stores.loops().next(), () -> trial.challenge(dear, selection, panel)).join();
-
-    assertEquals(1, panel.size());
-    assertEquals(0, contest.pairs());
-    assertTrue(trial.measured().isEmpty());
   }
 
   private void pauseAMirroredStore() {

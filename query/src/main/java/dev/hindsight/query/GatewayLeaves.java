@@ -19,12 +19,6 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   @Override
-  public Operator joint(Dispatch dispatch, Joint joint) {
-    return new MirrorJoin(
-        new RemoteOperator(catalog, new RemoteFragment(dispatch, false, joint.mirroring())), joint);
-  }
-
-  @Override
   public Operator overlay(Dispatch stored, boolean named, int originSlot) {
     return new OverlayOperator(
         new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);

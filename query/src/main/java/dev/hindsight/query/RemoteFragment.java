@@ -11,13 +11,11 @@ import dev.hindsight.engine.fragment.Fragment;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.engine.fragment.Requests;
 import dev.hindsight.query.plan.Leaves;
-import dev.hindsight.query.plan.Mirroring;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A fragment that stores run: how it is sent to a shard, and how the first rows are read. */
 final class RemoteFragment {
@@ -38,14 +36,10 @@ final class RemoteFragment {
   /** The slots of a page's columns: the key's number, from 1, then the outputs. */
   final int[] tableSlots;
 
-  /** The two stores that it reads, if it reads two. */
-  final @Nullable Mirroring mirroring;
-
   private final Fragment fragment;
   private final byte[] fragmentBytes;
 
-  RemoteFragment(Leaves.Dispatch dispatch, boolean defaultAsNamed, @Nullable Mirroring mirroring) {
-    this.mirroring = mirroring;
+  RemoteFragment(Leaves.Dispatch dispatch, boolean defaultAsNamed) {
     this.dispatch = dispatch;
     this.defaultAsNamed = defaultAsNamed;
     fragment = dispatch.fragment();
@@ -84,10 +78,7 @@ final class RemoteFragment {
       int[] numbers = new int[next - from];
       Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
       Encoder head = Encoder.SPARES.borrow();
-      if (mirroring != null) {
-        int second = mirroring.beside(shard).id();
-        Requests.joint(head, second, catalog.lastCommit(second));
-      }
+
       Requests.open(
           head,
           new Requests.Header(
@@ -108,8 +99,7 @@ final class RemoteFragment {
       Encoder.SPARES.giveBack(keys);
       into.add(
           new Sent(
-              new ShardCall(
-                  run, shard, mirroring, fragment, request, (long) width * numbers.length),
+              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
               numbers,
               overlaps));
     }

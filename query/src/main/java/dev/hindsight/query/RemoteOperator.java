@@ -51,12 +51,8 @@ final class RemoteOperator implements Operator {
    * @param defaultAsNamed whether its named graphs are those that make up the default graph
    */
   RemoteOperator(Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed) {
-    this(catalog, new RemoteFragment(dispatch, defaultAsNamed, null));
-  }
-
-  RemoteOperator(Catalog catalog, RemoteFragment remote) {
-    this.remote = remote;
-    dispatch = remote.dispatch;
+    this.dispatch = dispatch;
+    remote = new RemoteFragment(dispatch, defaultAsNamed);
     fragment = dispatch.fragment();
     probeOrder =
         fragment.outputs().length == 0 && Long.bitCount(dispatch.stores()) > 1
@@ -79,13 +75,8 @@ final class RemoteOperator implements Operator {
     return join((QueryRun) run, input, -1L, true, sink);
   }
 
-  /** The values in each row that comes back. */
-  int width() {
-    return fragment.outputs().length;
-  }
-
   /** Ends the run's requests, and forgets its rows. */
-  void discard(Run run) {
+  private void discard(Run run) {
     if (run.existing(this) instanceof Memory memory) {
       memory.pending.forEach(sent -> sent.call().close());
       forget(run, memory);
@@ -109,9 +100,7 @@ final class RemoteOperator implements Operator {
     }
     ProbeOrder.Probe probe = memory.probe;
     if (!complete) {
-      if (remote.mirroring != null) {
-        throw new MirrorJoin.Declined(true);
-      }
+
       forget(run, memory);
       if ((probe != null && probe.holdsBack())
           || (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps))) {

@@ -141,15 +141,6 @@ final class Replicas {
       return nodes;
     }
 
-    /** The mask of the copies that are on none of these nodes. */
-    long otherThan(List<String> names) {
-      long mask = 0;
-      for (int i = 0; i < nodes.length; i++) {
-        mask |= names.contains(nodes[i].name) ? 0 : 1L << i;
-      }
-      return mask;
-    }
-
     /** Whether its queue stands, while those of other shards do not. */
     boolean isCongested(long now) {
       if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS) {

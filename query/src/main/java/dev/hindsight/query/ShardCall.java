@@ -9,7 +9,6 @@ import dev.hindsight.engine.fragment.Delivered;
 import dev.hindsight.engine.fragment.Fragment;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.engine.fragment.Requests;
-import dev.hindsight.query.plan.Mirroring;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
@@ -22,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One fragment on one shard. It asks another copy when the first fails or is slow, and reads on
  * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
- * and the rows that have been {@link Delivered} are left out. A fragment that reads two stores gets
- * one attempt, since a {@link MirrorJoin} has another way.
+ * and the rows that have been {@link Delivered} are left out.
  */
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;
@@ -64,7 +62,7 @@ final class ShardCall {
   private final Replicas.View view;
   private final Replicas.Copies copies;
   private final List<Attempt> attempts = new ArrayList<>(1);
-  private final boolean isJoint;
+
   private final long startNanos;
   private long wantedNanos;
   private long sentNanos;
@@ -89,25 +87,14 @@ final class ShardCall {
 
   private @Nullable HindsightException lastFailure;
 
-  ShardCall(
-      QueryRun run,
-      Shard shard,
-      @Nullable Mirroring mirroring,
-      Fragment fragment,
-      byte[] request,
-      long keyTerms) {
+  ShardCall(QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
+
     this.run = run;
     this.shard = shard;
     this.fragment = fragment;
     this.request = request;
     view = run.federation().replicas().view();
-    isJoint = mirroring != null;
-    copies =
-        view.copies(run.query().catalog().layout(), mirroring == null ? shard : mirroring.host());
-    if (mirroring != null) {
-      tried = copies.otherThan(mirroring.host().voters());
-      run.reads(mirroring.beside(shard));
-    }
+    copies = view.copies(run.query().catalog().layout(), shard);
     long now = System.nanoTime();
     // A long query's requests wait their turn at a replica, however idle it is.
     timing = !Fiber.isLong();
@@ -302,9 +289,6 @@ final class ShardCall {
   private void disturbed() {
     stalled = true;
     run.disturbed();
-    if (isJoint) {
-      throw new MirrorJoin.Declined(false);
-    }
   }
 
   private void failOver(long now) {
@@ -361,10 +345,8 @@ final class ShardCall {
         .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
         .whenComplete(
             (bytes, failure) -> {
-              // A mirror that is not ready says nothing of its host.
               node.answered(
-                  now,
-                  failure == null || isJoint || !isAboutTheCopy(HindsightException.of(failure)));
+                  now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
               if (timing) {
                 timing = false;
                 view.answered(copies, node, startNanos);

@@ -46,7 +46,6 @@ import java.util.stream.IntStream;
 
 /** Stores with real storage, fragments and plans in one process: all but sockets and the ledger. */
 public final class TestFederation implements Network, AutoCloseable {
-  private static final byte JOINT_REQUEST = 3;
 
   private final EventLoopGroup loops = Loops.create("federation", 1);
   private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
@@ -56,7 +55,6 @@ public final class TestFederation implements Network, AutoCloseable {
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
   private final FragmentService fragments;
   private volatile Catalog catalog;
-  private volatile boolean mirrorsAreBehind;
 
   /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
   public TestFederation(Path folder, int... shardCounts) {
@@ -91,11 +89,6 @@ public final class TestFederation implements Network, AutoCloseable {
   /** The host's nodes hold the store too. */
   public void mirror(int store, int host) {
     catalog = catalog.apply(new LayoutChange.AddMirror("s" + store, "s" + host));
-  }
-
-  /** From now on no node answers for two stores at once. */
-  public void holdBackMirrors() {
-    mirrorsAreBehind = true;
   }
 
   public EventLoopGroup loops() {
@@ -259,7 +252,7 @@ public final class TestFederation implements Network, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
-    if (down.contains(node) || (mirrorsAreBehind && request[0] == JOINT_REQUEST)) {
+    if (down.contains(node)) {
       return CompletableFuture.failedFuture(
           new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is down"));
     }

@@ -21,7 +21,6 @@ import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the fragments that gateways send, on the shards of this node. */
 public final class FragmentService implements Network.Handler {
@@ -29,8 +28,6 @@ public final class FragmentService implements Network.Handler {
   private static final Requests.Kind[] KINDS = Requests.Kind.values();
 
   private record Id(long high, long low) {}
-
-  private record Second(int shard, long lastCommit) {}
 
   private record Compiled(Fragment fragment, Operator operator, int parameterCount, int bytes) {}
 
@@ -63,12 +60,7 @@ public final class FragmentService implements Network.Handler {
     try {
       Decoder in = new Decoder(request);
       return switch (in.oneOf(KINDS)) {
-        case OPEN -> open(in, null);
-        case JOINT -> {
-          Second second = new Second(in.natural(), in.number());
-          in.below(Requests.Kind.OPEN.ordinal() + 1);
-          yield open(in, second);
-        }
+        case OPEN -> open(in);
         case NEXT -> cursors.resume(in.fixed(), Math.max(1, in.natural()));
         case CLOSE -> {
           cursors.close(in.fixed());
@@ -80,7 +72,7 @@ public final class FragmentService implements Network.Handler {
     }
   }
 
-  private CompletableFuture<byte[]> open(Decoder in, @Nullable Second second) {
+  private CompletableFuture<byte[]> open(Decoder in) {
     Requests.Header header = Requests.Header.read(in);
     var first = new FragmentRun.Demand(Math.max(1, header.pageRows()), new CompletableFuture<>());
     Deadline deadline = Deadline.afterMillis(header.millisLeft());
@@ -99,12 +91,7 @@ public final class FragmentService implements Network.Handler {
             Fiber.becomeLong();
           }
           try (ShardView view =
-                  Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()));
-              ShardView beside =
-                  second == null
-                      ? null
-                      : Fiber.await(
-                          shards.open(second.shard(), header.version(), second.lastCommit()))) {
+              Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
             FragmentRun run =
                 new FragmentRun(
                     view,
@@ -116,9 +103,7 @@ public final class FragmentService implements Network.Handler {
                     footprint,
                     cursors,
                     first);
-            if (beside != null) {
-              run.setBeside(beside, parameters, dataset);
-            }
+
             run.execute(code.operator(), in);
           } catch (RuntimeException failure) {
             first.reply().completeExceptionally(HindsightException.of(failure));

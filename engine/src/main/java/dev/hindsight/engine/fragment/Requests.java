@@ -16,15 +16,13 @@ import org.jspecify.annotations.Nullable;
  *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
  * NEXT   cursor, rows wanted
  * CLOSE  cursor
- * JOINT  a second shard, its last commit, and then an OPEN
  * </pre>
  */
 public final class Requests {
   enum Kind {
     OPEN,
     NEXT,
-    CLOSE,
-    JOINT
+    CLOSE
   }
 
   private Requests() {}
@@ -80,11 +78,6 @@ public final class Requests {
     for (int index : fragment.parameters()) {
       out.term(run.parameter(index));
     }
-  }
-
-  /** Writes what goes before an OPEN whose fragment also reads a second shard. */
-  public static void joint(Encoder out, int shard, long lastCommit) {
-    out.number(Kind.JOINT.ordinal()).number(shard).number(lastCommit);
   }
 
   public static byte[] next(long cursor, int pageRows) {

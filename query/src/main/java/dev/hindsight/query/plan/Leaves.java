@@ -2,7 +2,6 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +25,7 @@ public interface Leaves {
       long pageRows,
       boolean forgets) {}
 
-  /**
-   * What goes with a fragment that reads a store and its mirror's host.
-   *
-   * @param apart the same join with a request to each store
-   * @param secondItem the first item that the second store runs
-   */
-  record Joint(Mirroring mirroring, Plan apart, int secondItem, int lastItem) {}
-
   Operator remote(Dispatch dispatch);
-
-  Operator joint(Dispatch dispatch, Joint joint);
 
   /**
    * Quads as an update in progress sees them.

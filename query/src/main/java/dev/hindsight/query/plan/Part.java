@@ -4,24 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Moves that make one stage: a fragment if there is a site, else one item at the gateway.
- *
- * @param apart the parts that it was made of, if a {@link Mirroring} lets them travel together
- */
-record Part(List<Choices.Move> moves, @Nullable Site site, Bound before, List<Part> apart) {
-  Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
-    this(moves, site, before, List.of());
-  }
-
-  static Part together(List<Part> parts) {
-    return new Part(
-        parts.stream().flatMap(part -> part.moves.stream()).toList(),
-        parts.getFirst().site,
-        parts.getFirst().before,
-        parts);
-  }
-
+/** Moves that make one stage: a fragment if there is a site, else one item at the gateway. */
+record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
   /**
    * Cuts a block's moves into parts, and throws if they are not legal.
    *
@@ -88,45 +72,15 @@ record Part(List<Choices.Move> moves, @Nullable Site site, Bound before, List<Pa
     return at;
   }
 
-  boolean sendsAll(Block block) {
-    return Planner.sendsAll(
-        block.items().get(moves.getFirst().position()), moves.getFirst().method());
-  }
-
-  /** An earlier part's site with these moves added, or null if they cannot travel with it. */
-  @Nullable Site joining(Block block, Site earlier) {
-    Site longer = sendsAll(block) ? earlier : null;
-    for (Part step : inside(block, before)) {
-      Item item = block.items().get(step.moves.getFirst().position());
-      longer =
-          longer == null
-              ? null
-              : longer.joinedBy(item, step.before.certain(), step.before.possible());
-    }
-    return longer;
-  }
-
-  /** The stages of its fragment. Those of a second store stay together, and keep their site. */
+  /** The stages of its fragment. */
   List<Part> inside(Block block, Bound entry) {
     List<Part> stages = new ArrayList<>();
     Bound bound = entry;
-    for (Part part : apart.isEmpty() ? List.of(this) : apart) {
-      boolean here = part.stores() == stores();
-      if (!here) {
-        stages.add(new Part(part.moves, part.site, bound));
-      }
-      for (Choices.Move move : part.moves) {
-        if (here) {
-          stages.add(new Part(List.of(move), null, bound));
-        }
-        bound = bound.after(block.items().get(move.position()));
-      }
+    for (Choices.Move move : moves) {
+      stages.add(new Part(List.of(move), null, bound));
+      bound = bound.after(block.items().get(move.position()));
     }
     return stages;
-  }
-
-  long stores() {
-    return site == null ? 0 : site.stores();
   }
 
   Slots mentioned(Block block) {

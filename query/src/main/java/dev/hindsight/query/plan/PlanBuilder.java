@@ -67,7 +67,7 @@ public final class PlanBuilder {
   private Plan block(Block block, Bound entry, Demand demand) {
     Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
-      return stages(block, jointParts(block, entry), demand);
+      return stages(block, parts(block, entry), demand);
     }
     List<Plan.Stage> stages = new ArrayList<>();
     List<Plan.Stage> merges = new ArrayList<>();
@@ -80,7 +80,7 @@ public final class PlanBuilder {
         uncounted(
             stages(
                 block,
-                jointParts(block, entry.without(hidden)),
+                parts(block, entry.without(hidden)),
                 Demand.all(demand.live().plus(hidden), demand.distinct()))));
     stages.addAll(merges);
     return new Plan.Sequence(stages);
@@ -91,13 +91,11 @@ public final class PlanBuilder {
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
-  private List<Part> jointParts(Block block, Bound entry) {
-    List<Part> parts = parts(block, entry);
-    return mode == Mode.FRAGMENTS ? Mirroring.merge(block, parts, sources.layout()) : parts;
-  }
+  
 
   private Plan stages(Block block, List<Part> cut, Demand demand) {
     List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
+  
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
     boolean distinct = demand.distinct() && block.repeatable();
     Slots live = demand.live();
@@ -110,15 +108,16 @@ public final class PlanBuilder {
               : Demand.all(live, distinct);
       Choices.Move first = part.moves().getFirst();
       Item item = block.items().get(first.position());
-      boolean beside = shipped != null && part.site() != null;
+
       Plan plan =
           part.site() == null
               ? here(block, part, own)
-              : beside ? beside(block, part, own) : remote(block, part, part.site(), own, null);
+              
+              : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
               plan,
-              part.moves().size() == 1 && !beside ? counter(item) : Plan.Stage.UNCOUNTED,
+              part.moves().size() == 1 ? counter(item) : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
               shipped == null && mode == Mode.FRAGMENTS ? Part.anchor(block, parts, at) : at);
       live = live.plus(mentioned);
@@ -144,15 +143,6 @@ public final class PlanBuilder {
     }
     counted.add(item.id());
     return counted.size() - 1;
-  }
-
-  private Plan beside(Block block, Part part, Demand demand) {
-    Slots mentioned = part.mentioned(block);
-    return new Plan.Beside(
-        stages(block, part.inside(block, part.before()), demand),
-        mentioned.and(part.before().possible()).toArray(),
-        mentioned.and(demand.live()).minus(part.before().certain()).toArray(),
-        slots++);
   }
 
   private Plan remote(
@@ -213,21 +203,8 @@ public final class PlanBuilder {
             inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
             demand.rows(),
             demand.forgets());
-    Plan sent =
-        new Plan.External(
-            part.apart().isEmpty()
-                ? leaves.remote(dispatch)
-                : leaves.joint(dispatch, joint(block, part, demand)));
+    Plan sent = new Plan.External(leaves.remote(dispatch));
     return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
-  }
-
-  private Leaves.Joint joint(Block block, Part part, Demand demand) {
-    Part second = part.apart().get(1);
-    return new Leaves.Joint(
-        requireNonNull(Mirroring.of(sources.layout(), part.stores() | second.stores())),
-        stages(block, part.apart(), demand),
-        block.items().get(second.moves().getFirst().position()).id(),
-        block.items().get(part.moves().getLast().position()).id());
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, Demand demand) {

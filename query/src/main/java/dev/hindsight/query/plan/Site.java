@@ -37,13 +37,9 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
             || (Long.bitCount(stores) == 1
                 && (sources.of(item.id()) & ~stores) == 0
                 && (isOneShard(stores, sources) || sharesSubject(item)));
-    return local ? joinedBy(item, certain, possible) : null;
-  }
-
-  /** The same for an item whose data is known to be at hand. */
-  @Nullable Site joinedBy(Item item, Slots certain, Slots possible) {
     Slots mentioned = item.variables().mentioned();
-    if (!variables.containsAll(mentioned.and(possible))
+    if (!local
+        || !variables.containsAll(mentioned.and(possible))
         || !variables.meets(mentioned)
         || !canTravel(item, certain)
         || item.operation() instanceof Operation.Values
