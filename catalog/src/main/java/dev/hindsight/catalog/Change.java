@@ -12,7 +12,7 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
   /** The tags are stored: never reuse one. */
   static void encode(Encoder out, Change change) {
     switch (change) {
-      case CommitRecord record -> record.encode(out.number(0));
+      case CommitRecord record -> record.encode(out.number(20).bytes(record.carried()));
       case Setting(String key, String value) -> out.number(1).string(key).string(value);
       case LayoutChange.AddStore(String name, List<List<String>> voters) ->
           out.number(2).string(name).list(voters, (_, nodes) -> out.list(nodes, Encoder::string));
@@ -44,6 +44,10 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
       case 7 -> new LayoutChange.DropMirror(in.string(), in.string());
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
+      case 20 -> {
+        byte[] carried = in.bytes();
+        yield CommitRecord.decode(in).carrying(carried);
+      }
       default -> throw Decoder.malformed("unknown kind of change");
     };
   }

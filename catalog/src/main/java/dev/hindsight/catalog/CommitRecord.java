@@ -7,18 +7,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What everyone needs to know of one write. The data itself goes only to replicas.
+ * What everyone needs to know of one write. The data itself is kept by replicas.
  *
  * @param shards the shards that hold a batch of it, ascending; may be empty
  * @param graphs the graphs that it changes or assigns, with their homes
  * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
  *     need an {@link Effect}, unless the record is {@linkplain #isVague vague}
+ * @param carried a small write's data, on its way to serving copies; empty if it does not travel.
+ *     Nothing durable depends on it, and {@link #encode} leaves it out
  */
 public record CommitRecord(
-    WriteId id, int[] shards, List<GraphHome> graphs, List<Effect> effects, long wholeStores)
+    WriteId id,
+    int[] shards,
+    List<GraphHome> graphs,
+    List<Effect> effects,
+    long wholeStores,
+    byte[] carried)
     implements Change {
   /** No IRI is empty. An effect on this predicate marks a record as {@linkplain #isVague vague}. */
   static final Term UNLISTED = Term.iri("");
+  private static final byte[] NOTHING = {};
+
+  public CommitRecord(
+      WriteId id, int[] shards, List<GraphHome> graphs, List<Effect> effects, long wholeStores) {
+    this(id, shards, graphs, effects, wholeStores, NOTHING);
+  }
+
+  public CommitRecord carrying(byte[] data) {
+    return new CommitRecord(id, shards, graphs, effects, wholeStores, data);
+  }
 
   public record GraphHome(Term graph, int store) {}
 

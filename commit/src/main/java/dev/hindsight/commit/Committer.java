@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -51,6 +52,7 @@ public final class Committer {
   private final Network network;
   private final LedgerClient ledger;
   private final Timers timers;
+  private final CopyHolders copies;
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
   private final Laggards laggards = new Laggards();
@@ -60,6 +62,11 @@ public final class Committer {
 
   /** The origin must be random. */
   public Committer(Network network, LedgerClient ledger, Timers timers, long origin) {
+    this(network, ledger, CopyHolders.NONE, timers, origin);
+  }
+
+  Committer(Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
+    this.copies = copies;
     this.network = network;
     this.ledger = ledger;
     this.timers = timers;
@@ -245,9 +252,15 @@ public final class Committer {
         }
         return;
       }
-      staging
-          .start()
-          .thenApplyAsync(holders -> command(split, id, holders), splitter)
+      
+      List<ShardBatch> carried = split.carried(copies);
+      CompletableFuture<List<Holder>> staged = staging.start();
+      if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
+        CompletableFuture<?> expected = copies.expect(carried);
+        staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
+      }
+      staged
+          .thenApplyAsync(holders -> command(split, id, carried, holders), splitter)
           .whenComplete(
               (command, failure) -> {
                 if (failure == null) {
@@ -268,9 +281,10 @@ public final class Committer {
       }
     }
 
-    private Command.Commit command(SplitWrite split, WriteId id, List<Holder> holders) {
+    private Command.Commit command(
+        SplitWrite split, WriteId id, List<ShardBatch> carried, List<Holder> holders) {
       return new Command.Commit(
-          split.record(id),
+          split.record(id).carrying(ShardBatch.encode(carried)),
           split.layout().epoch(),
           holders,
           write.reads(),

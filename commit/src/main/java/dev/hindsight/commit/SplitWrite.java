@@ -1,5 +1,6 @@
 package dev.hindsight.commit;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -9,6 +10,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -26,6 +28,8 @@ import java.util.function.BiConsumer;
 /** A write as one batch per shard and a record for the ledger, under one catalog. */
 final class SplitWrite {
   private static final int MOST_COUNTS_RESET = 2000;
+  /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
+  private static final int MOST_CARRIED_BYTES = 64 << 10;
 
   /** A shard, as placed in that catalog, and its batch. See {@link ReplicaRequest.Stage}. */
   record Part(Shard shard, Batch batch, long buildsOn) {}
@@ -37,10 +41,16 @@ final class SplitWrite {
     final List<SegmentFile> subtracted = new ArrayList<>();
     final List<SegmentFile> added = new ArrayList<>();
 
+    private @Nullable Batch batch;
+
+    /** Only once the draft is complete. */
     Batch toBatch(String idempotencyKey) {
-      Encoder change = new Encoder(256);
-      Change.of(cleared, deletes, inserts).encode(change);
-      return new Batch(change.toBytes(), subtracted, added, idempotencyKey);
+      if (batch == null) {
+        Encoder change = new Encoder(256);
+        Change.of(cleared, deletes, inserts).encode(change);
+        batch = new Batch(change.toBytes(), subtracted, added, idempotencyKey);
+      }
+      return batch;
     }
   }
 
@@ -157,6 +167,19 @@ final class SplitWrite {
                     draft.toBatch(idempotencyKey),
                     conditional ? catalog.lastCommit(shard) : 0)));
     return parts;
+  }
+
+  /** The batches that go to serving copies with the record. */
+  List<ShardBatch> carried(CopyHolders holders) {
+    List<ShardBatch> carried = new ArrayList<>(drafts.size());
+    long bytes = 0;
+    for (Part part : parts()) {
+      if (holders.mayCopy(layout.store(part.shard.store()))) {
+        carried.add(new ShardBatch(part.shard.id(), part.batch));
+        bytes += part.batch.change().length;
+      }
+    }
+    return bytes <= MOST_CARRIED_BYTES ? carried : List.of();
   }
 
   CommitRecord record(WriteId id) {

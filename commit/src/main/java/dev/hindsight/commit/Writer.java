@@ -24,8 +24,14 @@ public final class Writer implements AutoCloseable {
    *     run left there is deleted
    */
   public Writer(Network network, LedgerClient ledger, Path scratch) {
+    this(network, ledger, CopyHolders.NONE, scratch);
+  }
+
+  /** The same in a cluster with serving copies. */
+  public Writer(Network network, LedgerClient ledger, CopyHolders copies, Path scratch) {
     this.ledger = ledger;
-    committer = new Committer(network, ledger, Timers.SYSTEM, new SecureRandom().nextLong());
+    committer =
+        new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
     workshop = new LoadWorkshop(network, scratch);
   }
 

@@ -18,7 +18,7 @@ final class Codec {
 
   static Encoder command(Encoder out, Command command) {
     switch (command) {
-      case Command.Commit commit -> commit(out.number(9), commit);
+      case Command.Commit commit -> commit(out.number(20).bytes(commit.record().carried()), commit);
       case Command.EarlierCommit(Command.Commit commit) -> commit(out.number(0), commit);
       case Command.Abort(WriteId id) -> id.encode(out.number(1));
       case Command.Incarnate(int shard, String node, long nonce) ->
@@ -55,7 +55,7 @@ final class Codec {
 
   static Command command(Decoder in) {
     return switch (in.natural()) {
-      case 0 -> new Command.EarlierCommit(commit(in));
+      case 0 -> new Command.EarlierCommit(commit(new byte[0], in));
       case 1 -> new Command.Abort(WriteId.decode(in));
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
       case 3 -> new Command.Applied(holder(in), in.number());
@@ -64,9 +64,11 @@ final class Codec {
       case 6 -> new Command.Open(Layout.decode(in));
       case 7 -> restore(List.of(), List.of(), in);
       case 8 -> new Command.Recall(in.string());
-      case 9 -> commit(in);
+      case 9 -> commit(new byte[0], in);
       case 10 -> restore(List.of(), settings(in), in);
       case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
+      case 20 -> commit(in.bytes(), in);
+      
       default -> throw Decoder.malformed("unknown ledger command");
     };
   }
@@ -96,9 +98,9 @@ final class Codec {
     out.string(commit.idempotencyKey()).list(commit.homeless(), Encoder::term);
   }
 
-  private static Command.Commit commit(Decoder in) {
+  private static Command.Commit commit(byte[] carried, Decoder in) {
     return new Command.Commit(
-        CommitRecord.decode(in),
+        CommitRecord.decode(in).carrying(carried),
         in.number(),
         in.list(Codec::holder),
         in.bool() ? ReadSet.decode(in) : null,

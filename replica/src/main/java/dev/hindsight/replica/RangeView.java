@@ -2,7 +2,11 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,14 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
   @Override
   public Cursor cursor() {
     return new RangeCursor();
+  }
+
+  @Override
+  public Optional<Path> extract(Extract wanted, Path directory) throws IOException {
+    return whole.extract(
+        new Extract(
+            wanted.predicates(), wanted.subjects().and(shard::owns), wanted.checkCancelled()),
+        directory);
   }
 
   @Override

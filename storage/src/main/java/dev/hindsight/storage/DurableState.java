@@ -17,11 +17,13 @@ import java.util.stream.Stream;
 final class DurableState {
   private final Path directory;
   private final Timeline timeline;
+  private final Residence residence;
   private final Object flushing = new Object();
   private volatile List<Segment> segments;
   private volatile long version;
 
-  DurableState(Path directory, Timeline timeline, List<Segment> segments) {
+  DurableState(Path directory, Timeline timeline, List<Segment> segments, Residence residence) {
+    this.residence = residence;
     this.directory = directory;
     this.timeline = timeline;
     this.segments = List.copyOf(segments);
@@ -76,7 +78,7 @@ final class DurableState {
   }
 
   /** A delta's rows and clears, without those that hide nothing. */
-  private static QuadBuffer survivors(Stack stack, int level) {
+  static QuadBuffer survivors(Stack stack, int level) {
     Layer layer = stack.layers[level];
     QuadBuffer buffer = new QuadBuffer();
     Slice subject = new Slice();
@@ -118,12 +120,10 @@ final class DurableState {
         written.addAll(
             write(
                 new Merge(
-                    generation.sealed,
-                    from,
-                    from + inputs.size(),
-                    subjects,
-                    tables,
-                    checkCancelled),
+                    inputs,
+                    generation.sealed.around(from, from + inputs.size()),
+                    new Extract(_ -> true, subjects, checkCancelled),
+                    tables),
                 inputs));
       }
       replace(inputs, written);
@@ -153,7 +153,7 @@ final class DurableState {
     }
     Path file = SegmentWriter.write(directory, content);
     replaced.forEach(Segment::retire);
-    return List.of(Segment.open(file, false));
+    return List.of(Segment.open(file, false, residence));
   }
 
   private synchronized void append(long reached, List<Layer> pending, List<Segment> written)

@@ -1,10 +1,16 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sealed layers, which are the state at one version, and a delta with the changes since. It holds
@@ -89,21 +95,23 @@ final class Generation {
   }
 
   /** A view that takes over one hold. */
-  ShardView view(long version) {
-    return new View(at(version));
+  ShardView view(long version, @Nullable Predicate<Term> graphs) {
+    return new View(at(version), graphs);
   }
 
   private final class View implements ShardView {
     private final Stack stack;
     private final Numbering terms;
     private final Slice scratch = new Slice();
+    private final @Nullable GraphFilter readable;
     private boolean closed;
 
     /** Keeps the compiler from dropping the reads that only warm the cache. */
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    View(Stack stack) {
+    View(Stack stack, @Nullable Predicate<Term> graphs) {
+      readable = graphs == null ? null : new GraphFilter(stack.terms, graphs);
       this.stack = stack;
       terms = stack.terms;
     }
@@ -144,7 +152,15 @@ final class Generation {
 
     @Override
     public Cursor cursor() {
-      return new StackCursor(stack);
+      return new StackCursor(stack, readable);
+    }
+
+    @Override
+    public Optional<Path> extract(Extract wanted, Path directory) throws IOException {
+      if (readable != null) {
+        throw new IllegalStateException("a view of some graphs cannot be extracted");
+      }
+      return wanted.from(stack, directory);
     }
 
     @Override

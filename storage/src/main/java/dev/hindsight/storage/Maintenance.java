@@ -29,6 +29,9 @@ final class Maintenance {
   /** Loads have ended once none has come for this long. */
   private static final long SETTLED_SECONDS = 20;
 
+  /** A resident store never merges into a bottom segment this large, which would double it. */
+  private static final long LEAST_PINNED_BYTES = 32 << 20;
+
   /** With so many deltas waiting for the disk, applying waits too. */
   private static final int MAX_LAYERS_IN_MEMORY = 16;
 
@@ -40,6 +43,7 @@ final class Maintenance {
 
   private final Timeline timeline;
   private final DurableState durable;
+  private final Residence residence;
   private final List<List<Segment>> merges = new ArrayList<>();
   private volatile @Nullable HindsightException stopped;
   private long mergesRestUntilNanos = System.nanoTime();
@@ -49,7 +53,8 @@ final class Maintenance {
   private long loads;
   private boolean settling;
 
-  Maintenance(Timeline timeline, DurableState durable) {
+  Maintenance(Timeline timeline, DurableState durable, Residence residence) {
+    this.residence = residence;
     this.timeline = timeline;
     this.durable = durable;
   }
@@ -187,7 +192,7 @@ final class Maintenance {
     }
     List<Segment> segments = durable.segments();
     int free = segments.size();
-    while (free > 0 && !isMerging(segments.get(free - 1))) {
+    while (free > pinned(segments) && !isMerging(segments.get(free - 1))) {
       free--;
     }
     List<Segment> candidates = segments.subList(free, segments.size());
@@ -207,6 +212,19 @@ final class Maintenance {
               ? () -> LargeMerges.inTurn(merge, this::checkInService)
               : merge);
     }
+  }
+
+  /** How many of the bottom segments no merge rewrites. */
+  int pinned(List<Segment> segments) {
+    return residence == Residence.RESIDENT
+            && !segments.isEmpty()
+            && segments.getFirst().bytes >= LEAST_PINNED_BYTES
+        ? 1
+        : 0;
+  }
+
+  boolean isKeepingUp() {
+    return timeline.layersInMemory() < MAX_LAYERS_IN_MEMORY / 2;
   }
 
   private boolean isMerging(Segment segment) {

@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +19,26 @@ import java.util.stream.IntStream;
  */
 final class Merge implements SegmentWriter.Content {
   private static final int STEPS_PER_CHECK = 1 << 14;
+
+  /** The stack that the inputs lie in. Rows and graphs are given in one input's own ordinals. */
+  interface Surroundings {
+    /** For inputs that neither delete nor clear. */
+    Surroundings NONE = new Surroundings() {};
+
+    /** Whether a later input clears the graph. */
+    default boolean isCleared(int input, int graph) {
+      return false;
+    }
+
+    /** Whether the layers below all inputs hold the row's quad. */
+    default boolean holdsBelow(int input, Layer.Rows row) {
+      return false;
+    }
+
+    default boolean mayHaveRowsBelow(int input, int graph) {
+      return false;
+    }
+  }
 
   private interface Visitor {
     void visit(Source source) throws IOException;
@@ -29,21 +52,36 @@ final class Merge implements SegmentWriter.Content {
     final SegmentRows rows;
 
     final BitSet clearedGraphs = new BitSet();
+
+    /** The ordinals of the wanted predicates, ascending. */
+    final int[] predicates;
+
+    int nextPredicate;
     long predicateAndKey;
     long valueAndGraph;
 
-    Source(int level, Tables tables) {
+    Source(int level, Segment segment, Predicate<Term> wanted, Tables tables) {
       this.level = level;
-      segment = (Segment) stack.layers[level];
+      this.segment = segment;
       merged = tables.ints(segment.termCount() + 1);
       rows = segment.rows();
       for (int graph : segment.graphOrdinals) {
-        clearedGraphs.set(graph, stack.clears(level + 1, to, stack.links[level].id(graph)));
+        clearedGraphs.set(graph, around.isCleared(level, graph));
       }
+      Slice term = new Slice();
+      predicates =
+          Arrays.stream(segment.forward.parts)
+              .mapToInt(Adjacency.Part::predicate)
+              .filter(
+                  predicate -> {
+                    segment.read(predicate, term);
+                    return wanted.test(term.toTerm());
+                  })
+              .toArray();
     }
 
     boolean nextRow(boolean backward) {
-      while (rows.advance()) {
+      while (advance(backward)) {
         if (!clearedGraphs.get(rows.graph)
             && (droppedSubjects.isEmpty() || !droppedSubjects.get(merged.get(rows.subject)))) {
           predicateAndKey = pair(rows.predicate, backward ? rows.object : rows.subject);
@@ -54,14 +92,22 @@ final class Merge implements SegmentWriter.Content {
       return false;
     }
 
+    private boolean advance(boolean backward) {
+      while (!rows.advance()) {
+        if (nextPredicate == predicates.length) {
+          return false;
+        }
+        rows.seek(backward, predicates[nextPredicate++], 0, 0);
+      }
+      return true;
+    }
+
     private long pair(int first, int second) {
       return (long) merged.get(first) << Integer.SIZE | merged.get(second);
     }
   }
 
-  private final Stack stack;
-  private final int from;
-  private final int to;
+  private final Surroundings around;
   private final Runnable checkCancelled;
   private final List<Source> sources;
   private final BitSet droppedSubjects = new BitSet();
@@ -79,18 +125,18 @@ final class Merge implements SegmentWriter.Content {
   private boolean hasDeletions;
 
   /**
-   * @param subjects which subjects to keep, by hash; only a merge of all layers may drop some
-   * @param checkCancelled throws to abandon the merge
+   * @param inputs oldest first
+   * @param wanted only a merge of all layers may leave rows out
    */
-  Merge(
-      Stack stack, int from, int to, LongPredicate subjects, Tables tables, Runnable checkCancelled)
+  Merge(List<Segment> inputs, Surroundings around, Extract wanted, Tables tables)
       throws IOException {
-    this.stack = stack;
-    this.from = from;
-    this.to = to;
-    this.checkCancelled = checkCancelled;
-    sources = IntStream.range(from, to).mapToObj(level -> new Source(level, tables)).toList();
-    unite(subjects);
+    this.around = around;
+    checkCancelled = wanted.checkCancelled();
+    sources =
+        IntStream.range(0, inputs.size())
+            .mapToObj(level -> new Source(level, inputs.get(level), wanted.predicates(), tables))
+            .toList();
+    unite(wanted.subjects());
     int[] allGraphs =
         sources.stream()
             .flatMapToInt(it -> Arrays.stream(it.segment.graphOrdinals).map(it.merged::get))
@@ -158,8 +204,7 @@ final class Merge implements SegmentWriter.Content {
     BitSet cleared = new BitSet();
     for (Source source : sources) {
       for (Segment.Graph graph : source.segment.graphs) {
-        if (graph.cleared()
-            && stack.mayHaveRowsBelow(from, stack.links[source.level].id(graph.ordinal()))) {
+        if (graph.cleared() && around.mayHaveRowsBelow(source.level, graph.ordinal())) {
           cleared.set(source.merged.get(graph.ordinal()));
         }
       }
@@ -203,7 +248,7 @@ final class Merge implements SegmentWriter.Content {
 
   /** Visits the rows that survive, in order. */
   private void forEachRow(boolean backward, Visitor visitor) throws IOException {
-    sources.forEach(source -> source.rows.seek(backward, 0, 0, 0));
+    sources.forEach(source -> source.nextPredicate = 0);
     Interleaving<Source> rows =
         new Interleaving<>(sources, Merge::newestFirst, source -> source.nextRow(backward));
     long predicateAndKey = 0;
@@ -213,7 +258,7 @@ final class Merge implements SegmentWriter.Content {
       if (source.predicateAndKey != predicateAndKey || source.valueAndGraph != valueAndGraph) {
         predicateAndKey = source.predicateAndKey;
         valueAndGraph = source.valueAndGraph;
-        if (!source.rows.deleted || stack.holdsBelow(from, source.level, source.rows)) {
+        if (!source.rows.deleted || around.holdsBelow(source.level, source.rows)) {
           visitor.visit(source);
         }
       }

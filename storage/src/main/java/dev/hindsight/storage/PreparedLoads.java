@@ -41,12 +41,14 @@ final class PreparedLoads {
 
   private final Path directory;
   private final Timeline timeline;
+  private final Residence residence;
   private final Map<Key, Load> loads = new ConcurrentHashMap<>();
 
   /** The load that each thread waits for, until some thread has prepared it. */
   private final Map<Thread, Key> waiting = new ConcurrentHashMap<>();
 
-  PreparedLoads(Path directory, Timeline timeline) {
+  PreparedLoads(Path directory, Timeline timeline, Residence residence) {
+    this.residence = residence;
     this.directory = directory;
     this.timeline = timeline;
   }
@@ -131,7 +133,7 @@ final class PreparedLoads {
         throw StoredFile.damaged(file, "it is missing");
       }
       links.add(Files.createLink(Segment.newPath(directory), file));
-      opened.add(Segment.openLoaded(links.getLast(), negated));
+      opened.add(Segment.openLoaded(links.getLast(), negated, residence));
     }
   }
 

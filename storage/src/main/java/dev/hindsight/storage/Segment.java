@@ -73,18 +73,19 @@ final class Segment implements Layer {
   }
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
-  static Segment open(Path path, boolean negated) throws IOException {
-    return open(path, negated, true);
+  static Segment open(Path path, boolean negated, Residence residence) throws IOException {
+    return open(path, negated, residence, true);
   }
 
   /** The same for a load's segment. It leaves spare memory to the merge that will replace it. */
-  static Segment openLoaded(Path path, boolean negated) throws IOException {
-    return open(path, negated, false);
+  static Segment openLoaded(Path path, boolean negated, Residence residence) throws IOException {
+    return open(path, negated, residence, false);
   }
 
-  private static Segment open(Path path, boolean negated, boolean lasting) throws IOException {
+  private static Segment open(Path path, boolean negated, Residence residence, boolean lasting)
+      throws IOException {
     int checksum = StoredFile.check(path, MARKER);
-    SegmentBytes file = SegmentMemory.open(path, checksum, lasting);
+    SegmentBytes file = SegmentMemory.open(path, checksum, residence, lasting);
     try {
       return new Segment(path, negated, checksum, file);
     } catch (IOException | RuntimeException failure) {

@@ -43,13 +43,16 @@ final class SegmentMemory {
    *
    * @param lasting whether it is worth spare memory, which cannot be taken back
    */
-  static SegmentBytes open(Path path, int checksum, boolean lasting) throws IOException {
+  static SegmentBytes open(Path path, int checksum, Residence residence, boolean lasting)
+      throws IOException {
     FileChannel channel = FileChannel.open(path);
     SegmentBytes opened = null;
     try {
       channel.force(true);
       long bytes = channel.size() - StoredFile.FOOTER_BYTES;
-      if (reserve(bytes)) {
+      if (residence == Residence.RESIDENT) {
+        opened = CopiedFile.read(path, channel, checksum, 0, _ -> true);
+      } else if (reserve(bytes)) {
         opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
       } else if (lasting && mayUseSpareMemory()) {
         opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);

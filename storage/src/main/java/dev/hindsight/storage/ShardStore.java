@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of one shard, in a folder of its own. One thread at a time applies changes; any
@@ -28,12 +31,11 @@ public final class ShardStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final PreparedLoads loads;
 
-  private ShardStore(Path directory, long version, List<Segment> segments) {
-
+  private ShardStore(Path directory, long version, List<Segment> segments, Residence residence) {
     timeline = new Timeline(version, segments);
-    loads = new PreparedLoads(directory, timeline);
-    durable = new DurableState(directory, timeline, segments);
-    maintenance = new Maintenance(timeline, durable);
+    loads = new PreparedLoads(directory, timeline, residence);
+    durable = new DurableState(directory, timeline, segments, residence);
+    maintenance = new Maintenance(timeline, durable, residence);
     maintenance.mergeSoon();
   }
 
@@ -42,6 +44,18 @@ public final class ShardStore implements AutoCloseable {
    * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code UNSUPPORTED}.
    */
   public static ShardStore open(Path directory) {
+    return open(directory, Residence.BUDGETED);
+  }
+
+  /**
+   * Like {@link #open}, for a store that is read from memory whatever its size. Once its bottom
+   * segment is large, merges leave that alone: see {@link #unmergedBytes}.
+   */
+  public static ShardStore openResident(Path directory) {
+    return open(directory, Residence.RESIDENT);
+  }
+
+  private static ShardStore open(Path directory, Residence residence) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);
@@ -53,12 +67,12 @@ public final class ShardStore implements AutoCloseable {
       }
       Manifest manifest = Manifest.read(path);
       for (Manifest.Entry entry : manifest.segments()) {
-        segments.add(entry.open(directory));
+        segments.add(entry.open(directory, residence));
       }
       // A process that died may have renamed this manifest into place without syncing the folder.
       Folders.sync(directory);
       removeLeftovers(directory, segments);
-      return new ShardStore(directory, manifest.version(), segments);
+      return new ShardStore(directory, manifest.version(), segments, residence);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {
@@ -142,6 +156,11 @@ public final class ShardStore implements AutoCloseable {
         });
   }
 
+  /** False once flushes are so far behind that a small change might soon have to wait. */
+  public boolean isKeepingUp() {
+    return maintenance.isKeepingUp();
+  }
+
   public long appliedVersion() {
     return timeline.applied();
   }
@@ -168,8 +187,13 @@ public final class ShardStore implements AutoCloseable {
    * if they are full).
    */
   public ShardView view(long version) {
+    return view(version, null);
+  }
+
+  /** The same with only the graphs that pass a test, if there is one. */
+  public ShardView view(long version, @Nullable Predicate<Term> graphs) {
     maintenance.checkInService();
-    return timeline.hold(version).view(version);
+    return timeline.hold(version).view(version, graphs);
   }
 
   /** Flushes, and pins the durable state. */
@@ -215,6 +239,14 @@ public final class ShardStore implements AutoCloseable {
 
   public long diskBytes() {
     return durable.segments().stream().mapToLong(segment -> segment.bytes).sum();
+  }
+
+  /** What lies above a resident store's large bottom segment, and will never be merged into it. */
+  public long unmergedBytes() {
+    List<Segment> segments = durable.segments();
+    return maintenance.pinned(segments) == 0
+        ? 0
+        : segments.stream().skip(1).mapToLong(segment -> segment.bytes).sum();
   }
 
   /** Starts the merge that otherwise follows a while after the last load. */

@@ -1,6 +1,9 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public interface ShardView extends AutoCloseable {
   /** In a pattern, any term. From {@link #find}, no term. */
   int ANY = 0;
+
+  /** A view of nothing, which needs no closing. */
+  static ShardView empty() {
+    return new EmptyView();
+  }
 
   /**
    * The id of an encoded term, or {@link #ANY}. Its answer never changes while the view is open.
@@ -32,6 +40,12 @@ public interface ShardView extends AutoCloseable {
 
   /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
   Cursor cursor();
+
+  /**
+   * Writes some of the quads as a new segment file, unless there are none. It blocks, for about as
+   * long as a merge.
+   */
+  Optional<Path> extract(Extract wanted, Path directory) throws IOException;
 
   @Override
   void close();

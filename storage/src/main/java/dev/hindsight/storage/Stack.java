@@ -39,6 +39,26 @@ final class Stack {
     return List.of(layers);
   }
 
+  /** What a merge of some levels must know of the rest. */
+  Merge.Surroundings around(int from, int to) {
+    return new Merge.Surroundings() {
+      @Override
+      public boolean isCleared(int input, int graph) {
+        return clears(from + input + 1, to, links[from + input].id(graph));
+      }
+
+      @Override
+      public boolean holdsBelow(int input, Layer.Rows row) {
+        return Stack.this.holdsBelow(from, from + input, row);
+      }
+
+      @Override
+      public boolean mayHaveRowsBelow(int input, int graph) {
+        return Stack.this.mayHaveRowsBelow(from, links[from + input].id(graph));
+      }
+    };
+  }
+
   /** What one layer's rows say of a quad. */
   Layer.Mention mention(int level, int subject, int predicate, int object, int graph) {
     Link link = links[level];

@@ -22,6 +22,9 @@ final class StackCursor implements ShardView.Cursor {
 
   private final Stack stack;
 
+  /** The graphs that any seek may read; null for all. */
+  private final @Nullable GraphFilter readable;
+
   /** By level: the rows being read, then a second set for looking things up meanwhile. */
   private final Layer.@Nullable Rows[] cursors;
 
@@ -52,7 +55,8 @@ final class StackCursor implements ShardView.Cursor {
   private int object;
   private int graph;
 
-  StackCursor(Stack stack) {
+  StackCursor(Stack stack, @Nullable GraphFilter readable) {
+    this.readable = readable;
     this.stack = stack;
     cursors = new Layer.Rows[2 * stack.layers.length];
     active = new int[stack.layers.length];
@@ -171,12 +175,14 @@ final class StackCursor implements ShardView.Cursor {
         return false;
       }
     }
-    return graphs == null && !(distinct && segment.repeatsTriples);
+    return graphs == null && readable == null && !(distinct && segment.repeatsTriples);
   }
 
   /** Whether a layer's rows in a graph are wanted, and not cleared. */
   private boolean counts(int level, int graph) {
     return (graphs == null || Arrays.binarySearch(graphs, graph) >= 0)
+    
+        && (readable == null || readable.test(graph))
         && !stack.clears(level + 1, active.length, graph);
   }
 

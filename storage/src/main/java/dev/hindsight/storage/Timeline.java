@@ -169,7 +169,11 @@ final class Timeline {
   }
 
   long layersInMemory() {
-    return Arrays.stream(current().sealed.layers).filter(Delta.Snapshot.class::isInstance).count();
+    long count = 0;
+    for (Layer layer : current().sealed.layers) {
+      count += layer instanceof Delta.Snapshot ? 1 : 0;
+    }
+    return count;
   }
 
   private void expire() {

@@ -79,7 +79,7 @@ class PreparedLoadsTest {
   void loadsThatWaitAreLinkedTogetherUnlessOneIsDamaged(boolean damaged) throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
     Timeline timeline = new Timeline(0, List.of());
-    PreparedLoads loads = new PreparedLoads(folder, timeline);
+    PreparedLoads loads = new PreparedLoads(folder, timeline, Residence.BUDGETED);
     Change own = Quads.loading(scratch, Quads.range(0, 100));
     Change other = Quads.loading(scratch, Quads.range(50, 150));
     if (damaged) {
@@ -100,7 +100,7 @@ class PreparedLoadsTest {
     } else {
       timeline.apply(2, other, taken.get());
     }
-    try (ShardView view = timeline.hold(2).view(2)) {
+    try (ShardView view = timeline.hold(2).view(2, null)) {
       assertEquals(new HashSet<>(Quads.range(0, damaged ? 100 : 150)), Quads.all(view));
     }
     assertEquals(
@@ -123,11 +123,12 @@ class PreparedLoadsTest {
   void aLoadThatIsAppliedWhileAMergeIsBeingSwappedInIsKept() throws IOException {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
     Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
-    Segment old = Segment.open(file, false);
-    Segment merged = Segment.open(file, false);
+    Segment old = Segment.open(file, false, Residence.BUDGETED);
+    Segment merged = Segment.open(file, false, Residence.BUDGETED);
     Timeline timeline = new Timeline(1, List.of(old));
     Change load = Quads.loading(scratch, Quads.range(50, 150));
-    PreparedLoads.Load prepared = new PreparedLoads(folder, timeline).take(load);
+    PreparedLoads.Load prepared =
+        new PreparedLoads(folder, timeline, Residence.BUDGETED).take(load);
     Renumbering swap = Renumbering.replacing(timeline, List.of(old), List.of(merged));
     swap.draft();
     Generation stale = timeline.hold(1);
@@ -137,7 +138,7 @@ class PreparedLoadsTest {
     assertFalse(timeline.swap(stale, stale.restacked(stale.sealed)));
     swap.publish();
     assertSame(merged, timeline.sealed().layers[0]);
-    try (ShardView view = timeline.hold(2).view(2)) {
+    try (ShardView view = timeline.hold(2).view(2, null)) {
       assertEquals(new HashSet<>(Quads.range(0, 150)), Quads.all(view));
     }
     stale.release();

@@ -40,7 +40,8 @@ class SegmentMemoryTest {
   }
 
   private static Class<?> kindWhenOpened(Path file) throws IOException {
-    SegmentBytes opened = SegmentMemory.open(file, StoredFile.check(file, Segment.MARKER), true);
+    SegmentBytes opened =
+        SegmentMemory.open(file, StoredFile.check(file, Segment.MARKER), Residence.BUDGETED, true);
     opened.close();
     return opened.getClass();
   }

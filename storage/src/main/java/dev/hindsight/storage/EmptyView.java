@@ -1,0 +1,40 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A shard with no terms and no quads. */
+final class EmptyView implements ShardView {
+  @Override
+  public int find(byte[] array, int offset, int length) {
+    return ANY;
+  }
+
+  @Override
+  public void read(int id, Slice into) {
+    throw new IllegalArgumentException("an empty view has no term " + id);
+  }
+
+  @Override
+  public void warmFinds(long[] hashes, int count) {}
+
+  @Override
+  public void warmReads(int[] ids, int from, int to) {}
+
+  @Override
+  public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {}
+
+  @Override
+  public Cursor cursor() {
+    return new StackCursor(Stack.EMPTY, null);
+  }
+
+  @Override
+  public Optional<Path> extract(Extract wanted, Path directory) {
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {}
+}
