@@ -28,6 +28,7 @@
     <module>engine</module>
     <module>query</module>
     <module>learning</module>
+    <module>copy</module>
     <module>gateway</module>
     <module>bench</module>
     <module>faults</module>

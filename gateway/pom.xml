@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-commit</artifactId>
+      <artifactId>hindsight-copy</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

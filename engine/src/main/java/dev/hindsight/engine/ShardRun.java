@@ -12,7 +12,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A run inside one shard, where {@link Plan.Match} can read. Its ids are the shard's own. */
+/**
+ * A run on one shard or serving copy, where {@link Plan.Match} can read. Its ids are that view's
+ * own.
+ */
 public abstract class ShardRun extends Run implements Terms {
   /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
   public static final int WARMED = 128;
@@ -20,10 +23,11 @@ public abstract class ShardRun extends Run implements Terms {
   public static final int MIN_WARMED = 3;
 
   private static final int PROBE_EFFORT = 8;
-  private static final int BATCH_ROWS = 4096;
-  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  
 
   private final ShardView view;
+  private final @Nullable Footprint footprint;
+  private final Slice scratch = new Slice();
   private final int @Nullable [] defaultGraphs;
   private final int @Nullable [] namedGraphs;
 
@@ -33,9 +37,11 @@ public abstract class ShardRun extends Run implements Terms {
   private long probes;
   private long entries;
 
+  /** Starts a run. It notes each pattern that it looks up in the footprint, if there is one. */
   protected ShardRun(
-      ShardView view, Term[] parameters, Dataset dataset, long nowMillis, int items) {
-    super(parameters, nowMillis, items, BATCH_ROWS, MEMORY_LIMIT_BYTES);
+      ShardView view, Term[] parameters, Dataset dataset, @Nullable Footprint footprint, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+    super(parameters, nowMillis, items, batchRows, memoryLimitBytes);
+    this.footprint = footprint;
     this.view = view;
     defaultGraphs = present(view, dataset.defaultGraphs());
     namedGraphs = present(view, dataset.namedGraphs());
@@ -53,7 +59,7 @@ public abstract class ShardRun extends Run implements Terms {
       return id;
     }
     if (strangers == null) {
-      strangers = new TermTable();
+      strangers = TermTable.SPARES.borrow();
     }
     return -strangers.intern(array, offset, length);
   }
@@ -64,6 +70,30 @@ public abstract class ShardRun extends Run implements Terms {
       view.read(id, into);
     } else {
       requireNonNull(strangers).read(-id, into);
+    }
+  }
+
+  /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */
+  public final long hash(int id) {
+    if (id <= 0) {
+      return id == UNBOUND ? Footprint.ANY : requireNonNull(strangers).hash(-id);
+    }
+    view.read(id, scratch);
+    return scratch.hash();
+  }
+
+  /** Forgets the terms that the view lacks. Their ids will be given out again. */
+  protected final void forgetStrangers() {
+    if (strangers != null) {
+      strangers.truncate(0);
+    }
+  }
+
+  /** For the end of the run. */
+  protected final void releaseStrangers() {
+    if (strangers != null) {
+      TermTable.SPARES.giveBack(strangers);
+      strangers = null;
     }
   }
 
@@ -86,8 +116,7 @@ public abstract class ShardRun extends Run implements Terms {
     }
   }
 
-  /** Hears of each pattern that is looked up. */
-  protected abstract void probing(int subject, int predicate, int object);
+  
 
   /** A cursor that lets other work run, however many rows it must pass over to find a match. */
   final ShardView.Cursor cursor() {
@@ -98,7 +127,9 @@ public abstract class ShardRun extends Run implements Terms {
 
   /** Positions a cursor, or returns false if nothing can match. */
   final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
-    probing(ids[0], ids[1], ids[2]);
+    if (footprint != null && !footprint.isTooLarge()) {
+      footprint.add(hash(ids[0]), hash(ids[1]), ids[0] == UNBOUND ? hash(ids[2]) : Footprint.ANY);
+    }
     return peek(cursor, ids, named);
   }
 

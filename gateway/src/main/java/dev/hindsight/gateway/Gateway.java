@@ -1,5 +1,8 @@
 package dev.hindsight.gateway;
 
+import dev.hindsight.copy.ServingCopies;
+import dev.hindsight.copy.Placement;
+import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.core.ErrorCode;
@@ -53,6 +56,7 @@ public final class Gateway implements AutoCloseable {
               .daemon()
               .factory());
 
+  private final ServingCopies copies;
   private final Writer writer;
   private final Learner learner;
   private final HttpServer server;
@@ -75,7 +79,10 @@ public final class Gateway implements AutoCloseable {
 
     Admission admission = new Admission(network.loops());
     Readiness readiness = new Readiness(network, ledger);
-    writer = new Writer(network, ledger, settings.scratch());
+    copies =
+        ServingCopies.start(network, ledger, gateways, settings.copies(), Placement.everything(settings.copies(), gateways), settings.scratch().resolve("copies"));
+    writer = new Writer(network, ledger, copies.holders(), settings.scratch());
+    ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
     keepCurrent(engine.keyFilters(), results, ledger);
@@ -83,9 +90,7 @@ public final class Gateway implements AutoCloseable {
     Backend backend =
         new Backend(
             ledger,
-            results,
-            headStart,
-            learner::predictedMicros,
+            results, copies, served, headStart, learner::predictedMicros,
             writer,
             new Tokens(ledger, settings.rootTokenHash()),
             admission,
@@ -102,6 +107,10 @@ public final class Gateway implements AutoCloseable {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
               all.putAll(headStart.metrics());
+              all.putAll(served.metrics());
+              all.put("hindsight_copy_bytes", copies.status().bytes());
+              all.put("hindsight_copy_builds_total", copies.status().builds());
+              all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
               all.putAll(results.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               return all;
@@ -187,6 +196,7 @@ public final class Gateway implements AutoCloseable {
   private void stopParts() {
     learner.close();
     writer.close();
+    copies.close();
     parsers.shutdown();
     workers.shutdown();
   }

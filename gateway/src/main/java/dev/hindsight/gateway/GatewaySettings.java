@@ -1,5 +1,6 @@
 package dev.hindsight.gateway;
 
+import dev.hindsight.copy.CopySettings;
 import dev.hindsight.gateway.access.Secrets;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,7 @@ public record GatewaySettings(
     @Nullable String rootTokenHash,
     @Nullable Tls tls,
     List<String> allowedOrigins,
-    List<String> allowedAddresses) {
+    List<String> allowedAddresses, CopySettings copies) {
   /** PEM files for HTTPS: a certificate chain and its PKCS #8 key. */
   public record Tls(Path certificate, Path key) {}
 

@@ -13,7 +13,7 @@ final class KnownShape {
   private static final int MAX_FINE_CELLS = 64;
 
   /** Past that many cells, further classes go by their first two constants alone. */
-  private static final long COARSE_KEY = 0x7F;
+  private static final long COARSE_KEY = 0x7F | ShapeClass.ON_COPY << 1;
 
   final String id;
   final Outline outline;
@@ -50,7 +50,8 @@ final class KnownShape {
 
   /** The cell for a query's constants. One that skips history goes by the catalog alone. */
   Cell cellOf(Query query) {
-    Cell cell = cell(ShapeClass.of(outline, query.parameters(), query.catalog()) << 1);
+    long place = query.isLocal(outline) ? ShapeClass.ON_COPY : 0;
+    Cell cell = cell((ShapeClass.of(outline, query.parameters(), query.catalog()) | place) << 1);
     return query.baseline() || !cell.knowsAsHeavy(query) ? cell : cell(cell.key | 1);
   }
 

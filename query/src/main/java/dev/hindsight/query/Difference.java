@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
@@ -50,7 +51,7 @@ final class Difference {
     RemoteOperator scan = remote(pair.repeating(), NOTHING, BOTH);
     RemoteOperator check = remote(pair.covering(), BOTH, NOTHING);
     var unlimited = new QueryRun.Budget(Double.POSITIVE_INFINITY, _ -> 0);
-    try (QueryRun run = new QueryRun(federation, query, 0, unlimited, ResultSink.DISCARD, false)) {
+    try (QueryRun run = new QueryRun(federation, query, ShardView.empty(), 0, unlimited, ResultSink.DISCARD, false)) {
       return scan.run(
           run,
           Batch.unit(SLOTS),
@@ -58,7 +59,7 @@ final class Difference {
             boolean[] held = check.matched(run, triples, -1L);
             for (int row = 0; row < held.length; row++) {
               if (!held[row]) {
-                hashes.accept(run.terms().hash(triples.value(SUBJECT, row)));
+                hashes.accept(run.hash(triples.value(SUBJECT, row)));
               }
             }
             return true;

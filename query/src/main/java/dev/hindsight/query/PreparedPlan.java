@@ -1,5 +1,7 @@
 package dev.hindsight.query;
 
+import dev.hindsight.query.plan.Coverage;
+import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
@@ -14,26 +16,28 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the summary of
- * one of its predicates.
+ * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the
+ * summary of one of its predicates, or what the serving copy covers of it.
  */
 public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
 
-  /** The operators for one state of the catalog and one set of readable stores. */
-  record Compiled(
-      Summary summary,
-      Layout layout,
-      long stores,
-      PlanBuilder.Mode mode,
-      Operator operator,
-      int slots) {}
+  /** The operators for one set of sources. */
+  record Compiled(Sources sources, PlanBuilder.Built built, Operator operator) {
+    Served served() {
+      return sources.isAllLocal() ? Served.COPY : built.readsCopy() ? Served.MIXED : Served.STORES;
+    }
+  }
+
+  /** What was compiled, and the latest state that it is known to fit. */
+  private record Variant(
+      Summary summary, Layout layout, long stores, PlanBuilder.Mode mode, Coverage coverage, Compiled compiled) {}
 
   private final Outline outline;
   private final Choices choices;
   private final String id;
   private final int[] outputs;
-  private volatile List<Compiled> variants = List.of();
+  private volatile List<Variant> variants = List.of();
 
   public PreparedPlan(Outline outline, Choices choices) {
     this.outline = outline;
@@ -58,48 +62,42 @@ public final class PreparedPlan {
     return outputs;
   }
 
-  Compiled compiled(Catalog catalog, long stores, PlanBuilder.Mode mode) {
-    List<Compiled> known = variants;
-    Summary summary = catalog.summary();
-    Layout layout = catalog.layout();
-    Compiled last = null;
-    for (Compiled variant : known) {
-      if (variant.layout == layout && variant.stores == stores && variant.mode == mode) {
-        last = variant;
+  Compiled compiled(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+    for (Variant variant : variants) {
+      if (variant.coverage == coverage
+          && variant.summary == catalog.summary()
+          && variant.layout == catalog.layout()
+          && variant.stores == stores
+          && variant.mode == mode) {
+        return variant.compiled;
       }
     }
-    if (last != null && last.summary == summary) {
-      return last;
+    return refit(catalog, stores, mode, coverage);
+  }
+
+  private Compiled refit(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+    // An update must hear of every key that it depends on, so there no pattern rules out another's.
+    Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
+    List<Variant> others = new ArrayList<>();
+    Compiled compiled = null;
+    for (Variant variant : variants) {
+      if (variant.stores != stores || variant.mode != mode || !sources.isAsLocalAs(variant.compiled.sources)) {
+        others.add(variant);
+      } else if (variant.layout == catalog.layout() && stillFits(variant.summary, catalog.summary())) {
+        compiled = variant.compiled;
+      }
     }
-    Compiled fresh =
-        last != null && stillFits(last, summary)
-            ? new Compiled(summary, layout, stores, mode, last.operator, last.slots)
-            : compile(catalog, stores, mode);
-    variants =
-        Stream.concat(
-                Stream.of(fresh),
-                known.stream().filter(variant -> variant.stores != stores || variant.mode != mode))
-            .limit(MAX_VARIANTS)
-            .toList();
-    return fresh;
+    if (compiled == null) {
+      PlanBuilder.Built built = PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+      compiled = new Compiled(sources, built, Operators.compile(built.plan()));
+    }
+    others.addFirst(new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
+    variants = List.copyOf(others.subList(0, Math.min(MAX_VARIANTS, others.size())));
+    return compiled;
   }
 
   /** All that the operators take from a summary is about the predicates of their patterns. */
-  private boolean stillFits(Compiled compiled, Summary summary) {
-    return outline.everyPredicate(predicate -> summary.agreesWith(compiled.summary, predicate));
-  }
-
-  private Compiled compile(Catalog catalog, long stores, PlanBuilder.Mode mode) {
-    // An update must hear of every key that it depends on, so there no pattern rules out another's.
-    Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS);
-    PlanBuilder.Built built =
-        PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
-    return new Compiled(
-        catalog.summary(),
-        catalog.layout(),
-        stores,
-        mode,
-        Operators.compile(built.plan()),
-        built.slots());
+  private boolean stillFits(Summary then, Summary now) {
+    return then == now || outline.everyPredicate(predicate -> now.agreesWith(then, predicate));
   }
 }

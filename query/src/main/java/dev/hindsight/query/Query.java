@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import dev.hindsight.query.plan.Outline;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cache whether cached results or data may be used
  * @param transaction the update whose WHERE clause this is, if any
  * @param footprint where to note what the answer depends on, if that is wanted
+ * @param copy what it may read in place of the stores
  * @param congestion where it waits before it asks a store that is overloaded
  */
 public record Query(
@@ -28,8 +30,7 @@ public record Query(
     boolean baseline,
     boolean cache,
     @Nullable Transaction transaction,
-    @Nullable Footprint footprint,
-    Congestion congestion) {
+    @Nullable Footprint footprint, ServingCopy copy, Congestion congestion) {
   public static final long ALL_STORES = -1L;
 
   public Query(
@@ -52,8 +53,23 @@ public record Query(
         baseline,
         cache,
         transaction,
-        null,
-        Congestion.IGNORED);
+        null, ServingCopy.NONE, Congestion.IGNORED);
+  }
+
+  /** The same query, reading another copy. */
+  public Query on(ServingCopy other) {
+    return new Query(
+        shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, footprint, other, congestion);
+  }
+
+  boolean mayRead(Term graph) {
+    int home = catalog.home(graph);
+    return home >= 0 && (stores >>> home & 1) != 0;
+  }
+
+  /** Whether its copy covers all that it reads. */
+  public boolean isLocal(Outline outline) {
+    return outline.isLocal(catalog, stores, copy.at(catalog).coverage());
   }
 
   /** The same with an empty footprint, for {@link ResultCache#stillHolds}. */
@@ -68,13 +84,12 @@ public record Query(
         baseline,
         cache,
         transaction,
-        new Footprint(),
-        congestion);
+        new Footprint(), copy, congestion);
   }
 
   /** The same constants on another snapshot, as a trial needs. */
   public Query replay(Catalog snapshot, Deadline newDeadline) {
     return new Query(
-        shape, parameters, dataset, snapshot, stores, newDeadline, baseline, false, null);
+        shape, parameters, dataset, snapshot, stores, newDeadline, baseline, false, null).on(copy);
   }
 }

@@ -1,5 +1,8 @@
 package dev.hindsight.query;
 
+import dev.hindsight.query.plan.Coverage;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
@@ -92,15 +95,19 @@ public final class QueryEngine {
             ? PlanBuilder.Mode.FRAGMENTS
             : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
     for (int attempt = 1; ; attempt++) {
-      PreparedPlan.Compiled compiled = plan.compiled(query.catalog(), query.stores(), mode);
-      try (QueryRun run =
-          new QueryRun(
-              federation,
-              query,
+      ServingCopy.State copy = transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
+      PreparedPlan.Compiled compiled = plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
+      ShardView view = open(copy, compiled.built(), query);
+      if (view == null) {
+        compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
+        view = ShardView.empty();
+      }
+      try (QueryRun run = new QueryRun(federation, query, view,
               plan.outline().items(),
               new QueryRun.Budget(budgetMicros, overrun),
               sink,
               attempt > 1)) {
+        sink.served(compiled.served());
         RunStats stats = run.execute(compiled, plan.outputs());
         totals.add(stats);
         return stats;
@@ -113,6 +120,14 @@ public final class QueryEngine {
         }
       }
     }
+  }
+
+  /** A graph has one home, so hiding graphs hides stores. */
+  private static @Nullable ShardView open(ServingCopy.State copy, PlanBuilder.Built plan, Query query) {
+    if (!plan.readsCopy()) {
+      return ShardView.empty();
+    }
+    return copy.open(plan.restricted() ? query::mayRead : null);
   }
 
   /** For each pattern, the stores that it goes to and the proof for each that it does not. */

@@ -1,5 +1,7 @@
 package dev.hindsight.query;
 
+import dev.hindsight.engine.ShardRun;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,8 +18,11 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt at a query in a gateway: its terms, its open calls, and the work done for it. */
-final class QueryRun extends Run implements AutoCloseable {
+/**
+ * One attempt at a query in a gateway: its open calls, and the work done for it. Its terms have the
+ * ids of the serving copy, if it reads that, so rows from the copy and from stores join as they are.
+ */
+final class QueryRun extends ShardRun implements AutoCloseable {
 
   /** Memory below this is not worth counting against the gateway's total. */
   private static final long SMALL_BYTES = 1 << 20;
@@ -45,7 +50,7 @@ final class QueryRun extends Run implements AutoCloseable {
   private final Query query;
   private final Budget budget;
   private final ResultSink sink;
-  private final TermTable terms = TermTable.SPARES.borrow();
+  
   private final List<ShardCall> calls = new ArrayList<>();
   private double limitMicros;
 
@@ -59,20 +64,18 @@ final class QueryRun extends Run implements AutoCloseable {
   private long requests;
   private long rounds;
   private long keys;
-  private long probes;
-  private long entries;
+  private long remoteProbes;
+  private long remoteEntries;
   private long cells;
   private long remoteRows;
 
   QueryRun(
       Federation federation,
-      Query query,
-      int items,
+      Query query, ShardView view, int items,
       Budget budget,
       ResultSink sink,
       boolean disturbed) {
-    super(
-        query.parameters(),
+    super(view, query.parameters(), query.dataset(), query.footprint(),
         System.currentTimeMillis(),
         items,
         federation.limits().batchRows(),
@@ -91,10 +94,11 @@ final class QueryRun extends Run implements AutoCloseable {
       plan.operator()
           .run(
               this,
-              Batch.unit(plan.slots()),
+              Batch.unit(plan.built().slots()),
               batch -> {
                 resultRows += batch.size();
-                sink.rows(batch.columns(outputs), batch.size(), terms);
+                willRead(batch, outputs, 0);
+                sink.rows(batch.columns(outputs), batch.size(), this);
                 spend((long) batch.size() * outputs.length);
                 return true;
               });
@@ -122,15 +126,7 @@ final class QueryRun extends Run implements AutoCloseable {
     return query.footprint();
   }
 
-  @Override
-  public TermTable terms() {
-    return terms;
-  }
-
-  @Override
-  protected long termBytes() {
-    return terms.bytesUsed();
-  }
+  
 
   @Override
   protected Deadline deadline() {
@@ -160,7 +156,7 @@ final class QueryRun extends Run implements AutoCloseable {
   /** For a point where no operator holds an id. */
   void forgetTermsIfMany() {
     if (bytesHeld() > Math.min(FORGET_BYTES, federation.limits().queryBytes() / 4)) {
-      terms.truncate(0);
+      forgetStrangers();
       forgetAll();
     }
   }
@@ -200,8 +196,8 @@ final class QueryRun extends Run implements AutoCloseable {
   }
 
   void received(Page page, int width) {
-    probes += page.probes();
-    entries += page.entries();
+    remoteProbes += page.probes();
+    remoteEntries += page.entries();
     remoteRows += page.passed();
     cells += (long) page.rows() * Math.max(1, width);
   }
@@ -230,7 +226,7 @@ final class QueryRun extends Run implements AutoCloseable {
   }
 
   private Work work() {
-    return new Work(requests, rounds, keys, probes, entries, cells, rowsPassed() + remoteRows);
+    return new Work(requests, rounds, keys, probes() + remoteProbes, entries() + remoteEntries, cells, rowsPassed() + remoteRows);
   }
 
   private RunStats stats(boolean finished) {
@@ -248,7 +244,8 @@ final class QueryRun extends Run implements AutoCloseable {
   @Override
   public void close() {
     calls.forEach(ShardCall::close);
-    TermTable.SPARES.giveBack(terms);
+    releaseStrangers();
+    view().close();
     if (countedBytes != 0) {
       federation.heldBytes().addAndGet(-countedBytes);
     }

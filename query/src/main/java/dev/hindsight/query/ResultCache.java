@@ -213,6 +213,7 @@ public final class ResultCache implements QueryRunner {
         Arrays.stream(entry.regions).forEach(query.footprint()::add);
       }
       sink.plan(entry.plan, entry.source);
+      sink.served(Served.CACHE);
       if (entry.rows > 0) {
         sink.rows(entry.columns, entry.rows, entry);
       }
@@ -262,6 +263,11 @@ public final class ResultCache implements QueryRunner {
       plan = id;
       source = planSource;
       sink.plan(id, planSource);
+    }
+
+    @Override
+    public void served(Served by) {
+      sink.served(by);
     }
 
     @Override

@@ -19,6 +19,9 @@ public interface ResultSink {
   /** Names the plan, before its first rows. */
   default void plan(String id, PlanSource source) {}
 
+  /** Says where the rows come from, before the first of them. */
+  default void served(Served by) {}
+
   /**
    * More solutions. The ids hold only during this call.
    *

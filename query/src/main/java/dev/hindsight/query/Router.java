@@ -38,10 +38,10 @@ final class Router {
       return column == null ? constant : column[key];
     }
 
-    long[] hashes(TermTable terms, int from, int to) {
+    long[] hashes(QueryRun terms, int from, int to) {
       long[] hashes = new long[to - from];
       for (int key = from; key < to; key++) {
-        hashes[key - from] = id(key) == Terms.UNBOUND ? Footprint.ANY : terms.hash(id(key));
+        hashes[key - from] = terms.hash(id(key));
       }
       return hashes;
     }
@@ -103,34 +103,34 @@ final class Router {
             ? place(run, pattern.predicate(), keys)
             : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
-    TermTable terms = run.terms();
-    long[] subjectHashes = subjects.hashes(terms, first, keys.size());
-    long[] objectHashes = objects.hashes(terms, first, keys.size());
+    
+    long[] subjectHashes = subjects.hashes(run, first, keys.size());
+    long[] objectHashes = objects.hashes(run, first, keys.size());
     long[] masks = new long[keys.size() - first];
     Arrays.fill(masks, candidates);
-    narrow(masks, namespaces[0], terms, subjects, first);
-    narrow(masks, namespaces[1], terms, objects, first);
+    narrow(masks, namespaces[0], run, subjects, first);
+    narrow(masks, namespaces[1], run, objects, first);
     Transaction transaction = run.query().transaction();
     Footprint footprint = run.footprint();
     for (int i = 0; i < masks.length; i++) {
       int predicate = predicates.id(first + i);
       if (transaction != null) {
         transaction.read(
-            termOf(terms, subjects.id(first + i)),
-            predicate == Terms.UNBOUND ? pattern.fixedPredicate() : terms.term(predicate),
-            termOf(terms, objects.id(first + i)));
+            termOf(run, subjects.id(first + i)),
+            predicate == Terms.UNBOUND ? pattern.fixedPredicate() : run.term(predicate),
+            termOf(run, objects.id(first + i)));
       }
       if (footprint != null) {
         footprint.add(
             subjectHashes[i],
-            predicate == Terms.UNBOUND ? predicateHash : terms.hash(predicate),
+            predicate == Terms.UNBOUND ? predicateHash : run.hash(predicate),
             objectHashes[i]);
       }
       if (predicate != Terms.UNBOUND) {
-        masks[i] &= catalog.summary().stores(terms.term(predicate));
+        masks[i] &= catalog.summary().stores(run.term(predicate));
       }
       if (graphs.id(first + i) != Terms.UNBOUND) {
-        masks[i] &= homes(catalog, List.of(terms.term(graphs.id(first + i))));
+        masks[i] &= homes(catalog, List.of(run.term(graphs.id(first + i))));
       }
     }
     covers.narrow(masks, subjectHashes);
@@ -213,7 +213,7 @@ final class Router {
   }
 
   /** Keeps, for each key, the stores that have its namespace in a place. */
-  private void narrow(long[] masks, Namespaces[] byStore, TermTable terms, Place place, int first) {
+  private void narrow(long[] masks, Namespaces[] byStore, Terms terms, Place place, int first) {
     Slice slice = new Slice();
     int namespace = 0;
     long holding = -1;
@@ -250,7 +250,7 @@ final class Router {
             .reduce(0, (a, b) -> a | b);
   }
 
-  private static @Nullable Term termOf(TermTable terms, int id) {
+  private static @Nullable Term termOf(Terms terms, int id) {
     return id == Terms.UNBOUND ? null : terms.term(id);
   }
 }

@@ -8,6 +8,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.Operator;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
@@ -84,7 +85,7 @@ class PreparedPlanTest {
   }
 
   private static Operator operator(TestFederation stores, PreparedPlan plan) {
-    return plan.compiled(stores.catalog(), Query.ALL_STORES, PlanBuilder.Mode.FRAGMENTS).operator();
+    return plan.compiled(stores.catalog(), Query.ALL_STORES, PlanBuilder.Mode.FRAGMENTS, Coverage.NONE).operator();
   }
 
   private static PreparedPlan plan(TestFederation stores, String text) {

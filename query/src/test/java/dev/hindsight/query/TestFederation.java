@@ -1,5 +1,9 @@
 package dev.hindsight.query;
 
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.query.plan.Coverage;
+import java.util.function.Predicate;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -54,6 +58,7 @@ public final class TestFederation implements Network, AutoCloseable {
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
   private final FragmentService fragments;
+  private final ShardStore merged;
   private volatile Catalog catalog;
 
   /** Stores "s0", "s1"... with the given shard counts. Store s0 is on nodes "s0-a" and "s0-b". */
@@ -71,6 +76,7 @@ public final class TestFederation implements Network, AutoCloseable {
     layout
         .shards()
         .forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
+    merged = ShardStore.openResident(folder.resolve("merged"));
     ShardViews views =
         (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
     fragments = FragmentService.start(this, views);
@@ -134,7 +140,25 @@ public final class TestFederation implements Network, AutoCloseable {
                 .apply(
                     catalog.version(),
                     Change.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
+    List<Quad> all = List.copyOf(quads);
+    merged.apply(catalog.version(), Change.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
     listeners.forEach(listener -> listener.accept(record, catalog));
+  }
+
+  /** A serving copy that has all rows, but claims to cover only so much. */
+  public ServingCopy copy(Coverage coverage) {
+    return at ->
+        new ServingCopy.State() {
+          @Override
+          public Coverage coverage() {
+            return coverage;
+          }
+
+          @Override
+          public ShardView open(Predicate<Term> graphs) {
+            return merged.view(at.version(), graphs);
+          }
+        };
   }
 
   public void listen(BiConsumer<CommitRecord, Catalog> listener) {
@@ -170,7 +194,21 @@ public final class TestFederation implements Network, AutoCloseable {
 
   /** The answer under random legal plans and sizes, with re-plans in the middle of runs. */
   public List<List<Term>> select(ParsedQuery parsed, RandomGenerator random) {
-    Query query = query(parsed);
+    return select(query(parsed), random);
+  }
+
+  /** The same beside a copy that covers everything, or some predicates of some stores. */
+  public List<List<Term>> selectOnCopy(ParsedQuery parsed, long stores, RandomGenerator random) {
+    long salt = random.nextLong() | 1;
+    Coverage partial =
+        predicate -> {
+          long draw = (predicate == null ? 1 : predicate.hash()) * salt;
+          return draw < 0 ? -1L : draw >>> 40;
+        };
+    return select(query(parsed, stores).on(copy(random.nextBoolean() ? Coverage.ALL : partial)), random);
+  }
+
+  public List<List<Term>> select(Query query, RandomGenerator random) {
     Outline outline = Outline.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
     QueryEngine engine =
@@ -187,7 +225,7 @@ public final class TestFederation implements Network, AutoCloseable {
     while (true) {
       Choices choices =
           random.nextInt(4) == 0
-              ? Planner.choose(outline, catalog, 0, Estimates.CATALOG)
+              ? Planner.choose(outline, catalog, query.isLocal(outline) ? ShapeClass.ON_COPY : 0, Estimates.CATALOG)
               : Planner.random(outline, catalog, random);
       if (run(
               engine,
@@ -202,12 +240,16 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   public Query query(ParsedQuery parsed) {
+    return query(parsed, Query.ALL_STORES);
+  }
+
+  /** For a caller who may read only some stores. */
+  public Query query(ParsedQuery parsed, long stores) {
     return new Query(
         parsed.shape(),
         parsed.parameters(),
         parsed.dataset(),
-        catalog,
-        Query.ALL_STORES,
+        catalog, stores,
         Deadline.afterMillis(120_000),
         false,
         false,
@@ -273,6 +315,7 @@ public final class TestFederation implements Network, AutoCloseable {
   public void close() {
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     shards.forEach(ShardStore::close);
+    merged.close();
   }
 
   /** Keeps a result. */

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import java.util.List;
 import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
@@ -7,10 +8,15 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ShardCommits.Link;
 
 /** A committed batch and its place in its shard's order. */
-record Commit(Link link, Batch batch) {
+public record Commit(Link link, Batch batch) {
   void encode(Encoder out) {
     ReplicaRequest.encodeLink(out, link);
     batch.encode(out);
+  }
+
+  /** The commits in a replica's answer to a pull. */
+  public static List<Commit> pulled(byte[] reply) {
+    return Pulled.decode(reply).commits();
   }
 
   static Commit decode(Decoder in) {

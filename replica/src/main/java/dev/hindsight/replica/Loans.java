@@ -20,13 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Checkpoints that are pinned while peers copy them. For any thread; methods may block. */
-final class Loans implements AutoCloseable {
+public final class Loans implements AutoCloseable {
   private static final int MAX_LOANS = 16;
   private static final long LEASE_MILLIS = 30_000;
 
   /** What a borrower is told. {@code inRange}: the files hold no subjects of other shards. */
-  record Offer(long loan, long version, boolean inRange, byte[] manifest, List<Item> files) {
-    byte[] encode() {
+  public record Offer(long loan, long version, boolean inRange, byte[] manifest, List<Item> files) {
+    public byte[] encode() {
       return new Encoder()
           .fixed(loan)
           .number(version)
@@ -36,7 +36,7 @@ final class Loans implements AutoCloseable {
           .toBytes();
     }
 
-    static Offer decode(byte[] reply) {
+    public static Offer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
       return new Offer(
           in.fixed(),
@@ -48,8 +48,8 @@ final class Loans implements AutoCloseable {
   }
 
   /** One file of a checkpoint. Its whole path is of use only on the lender's own node. */
-  record Item(String path, long length) {
-    String name() {
+  public record Item(String path, long length) {
+    public String name() {
       String name = path.substring(path.lastIndexOf(File.separatorChar) + 1);
       if (!name.matches("\\w[\\w.-]*")) {
         throw Decoder.malformed("a checkpoint's file is called '" + name + "'");
@@ -70,7 +70,11 @@ final class Loans implements AutoCloseable {
     if (store.appliedVersion() < leastVersion || loans.size() >= MAX_LOANS) {
       throw new HindsightException(ErrorCode.NOT_READY, "that replica has no copy to give yet");
     }
-    Checkpoint checkpoint = store.checkpoint();
+    return lend(store.checkpoint(), inRange);
+  }
+
+  /** Keeps a checkpoint open for as long as it is being read. */
+  public Offer lend(Checkpoint checkpoint, boolean inRange) throws IOException {
     long id = ThreadLocalRandom.current().nextLong();
     loans.put(id, Loan.fresh(checkpoint));
     List<Item> files = new ArrayList<>();
@@ -81,16 +85,20 @@ final class Loans implements AutoCloseable {
   }
 
   byte[] read(ReplicaRequest.ReadCheckpoint request) throws IOException {
-    Loan loan = loans.computeIfPresent(request.loan(), (_, old) -> Loan.fresh(old.checkpoint()));
+    return read(request.loan(), request.file(), request.offset(), SegmentFile.CHUNK_BYTES);
+  }
+
+  public byte[] read(long id, int file, long offset, int mostBytes) throws IOException {
+    Loan loan = loans.computeIfPresent(id, (_, old) -> Loan.fresh(old.checkpoint()));
     if (loan == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "that checkpoint is no longer pinned");
     }
     return SegmentFile.readChunk(
-        loan.checkpoint().files().get(request.file()), request.offset(), SegmentFile.CHUNK_BYTES);
+        loan.checkpoint().files().get(file), offset, mostBytes);
   }
 
   /** Ends the loans that have gone unused, and says whether any is left. */
-  boolean expire() {
+  public boolean expire() {
     endBefore(Timers.SYSTEM.nowMillis());
     return !loans.isEmpty();
   }

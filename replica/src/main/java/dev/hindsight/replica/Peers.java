@@ -40,12 +40,7 @@ final class Peers {
   void download(
       String node, int shard, LongFunction<ReplicaRequest> chunkAt, long length, Path target)
       throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      for (long offset = 0; offset < length; offset += SegmentFile.CHUNK_BYTES) {
-        Folders.write(channel, ask(node, shard, chunkAt.apply(offset)), offset);
-      }
-    }
+    SegmentFile.download(offset -> ask(node, shard, chunkAt.apply(offset)), length, target);
   }
 
   /** Makes running downloads fail at their next chunk. */

@@ -10,5 +10,7 @@ public enum Service {
   GUARD,
   NODE,
   RELAY,
-  RELAYED_COMMAND
+  RELAYED_COMMAND,
+  EXTRACT,
+  COPY
 }

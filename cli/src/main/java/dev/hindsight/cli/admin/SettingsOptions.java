@@ -41,6 +41,19 @@ final class SettingsOptions {
       description = "Extra JVM options for a role's local processes. Repeatable.")
   @Nullable Map<Role, String> javaOptions;
 
+  @Option(
+      names = "--copy-memory",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "The most that a gateway's serving copy takes, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
+  @Nullable Long copyMemory;
+
+  @Option(
+      names = "--no-copy",
+      paramLabel = "STORE",
+      description = "Never copies this store's data into gateways. Repeatable.")
+  @Nullable List<String> noCopy;
+
   Settings over(Settings former) {
     Map<Role, List<String>> options = new TreeMap<>();
     if (javaOptions != null) {
@@ -54,7 +67,9 @@ final class SettingsOptions {
         addresses == null ? former.allowedAddresses() : nonEmpty(addresses),
         graphBase == null ? former.graphBase() : graphBase,
         loops == null ? former.loops() : loops,
-        javaOptions == null ? former.javaOptions() : options);
+        javaOptions == null ? former.javaOptions() : options,
+        copyMemory == null ? former.copyMemory() : copyMemory,
+        noCopy == null ? former.noCopy() : nonEmpty(noCopy));
   }
 
   private static List<String> nonEmpty(List<String> values) {

@@ -1,5 +1,11 @@
 package dev.hindsight.cli.node;
 
+import java.util.Objects;
+import dev.hindsight.copy.ExtractService;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
+import dev.hindsight.copy.CopySettings;
+import java.util.Set;
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.config.Role;
@@ -46,6 +52,12 @@ public final class Node {
 
   /** A replica's data lies outside its heap, and needs the room that garbage would take. */
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
+
+  /** Of a machine's memory, for the serving copies on it. Its heaps may take half. */
+  private static final double COPY_SHARE = 0.4;
+
+  /** The same in a local cluster, where one machine holds every other node too. */
+  private static final double LOCAL_COPY_SHARE = 0.25;
 
   private final ClusterConfig config;
   private final NodeConfig self;
@@ -166,6 +178,7 @@ public final class Node {
     FragmentService.start(network, counted);
     reads = counted::counts;
     KeyFilterService.start(network, replica);
+    keep(ExtractService.start(network, replica, folder.resolve("extracts")));
     shards = replica::status;
     waits.add(
         () ->
@@ -192,7 +205,8 @@ public final class Node {
             config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
             config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
             config.settings().allowedOrigins(),
-            config.settings().allowedAddresses());
+            config.settings().allowedAddresses(),
+            new CopySettings(Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes), Set.copyOf(config.settings().noCopy())));
     keep(
         Gateway.start(
             settings,
@@ -207,6 +221,13 @@ public final class Node {
                 ? Stream.empty()
                 : Stream.of("gateway: waiting for the ledger"));
     fetchFirstCatalog(network, ledger);
+  }
+
+  /** This gateway's part of what its machine can spare for serving copies. */
+  private long spareBytes() {
+    long total = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long here = config.nodesWith(Role.GATEWAY).stream().filter(node -> node.httpAddress().host().equals(self.httpAddress().host())).count();
+    return (long) (total * (config.tls() ? COPY_SHARE : LOCAL_COPY_SHARE) / here);
   }
 
   private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {

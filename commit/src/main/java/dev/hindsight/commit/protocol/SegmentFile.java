@@ -1,5 +1,10 @@
 package dev.hindsight.commit.protocol;
 
+import dev.hindsight.core.Folders;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongFunction;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.io.DataInputStream;
@@ -49,6 +54,21 @@ public record SegmentFile(long load, int number, long length, long checksum) {
       byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, mostBytes)];
       new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
       return chunk;
+    }
+  }
+
+  /** Fills a new file with the chunk that is given for each offset. The caller checks it. */
+  public static void download(LongFunction<byte[]> chunkAt, long length, Path target) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (long offset = 0; offset < length; ) {
+        byte[] chunk = chunkAt.apply(offset);
+        if (chunk.length == 0) {
+          throw new HindsightException(ErrorCode.NOT_READY, "a file arrived in part");
+        }
+        Folders.write(channel, chunk, offset);
+        offset += chunk.length;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.differential;
 
+import dev.hindsight.query.Query;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -160,6 +161,18 @@ class DifferentialTest {
         failures.add(where + "\nexpected " + expected + "\nbut got  " + actual + "\n" + world);
         return;
       }
+    }
+    String onCopy = outcome(() -> federation.selectOnCopy(parsed, Query.ALL_STORES, plans), query);
+    if (!onCopy.equals(expected)) {
+      failures.add(where + "\nexpected " + expected + "\nbut a copy gave " + onCopy + "\n" + world);
+      return;
+    }
+    long readable = plans.nextLong();
+    String allowed = outcome(() -> federation.select(federation.query(parsed, readable), plans), query);
+    String shown = outcome(() -> federation.selectOnCopy(parsed, readable, plans), query);
+    if (!shown.equals(allowed)) {
+      failures.add(where + " in stores " + Long.toBinaryString(readable & 15) + "\nexpected " + allowed + "\nbut a copy gave " + shown + "\n" + world);
+      return;
     }
     if (!world.isPlain()) {
       return;

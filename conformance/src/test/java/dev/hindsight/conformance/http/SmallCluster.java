@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import java.util.Set;
+import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.CopySettings;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Layout;
@@ -58,6 +61,7 @@ final class SmallCluster implements AutoCloseable {
                   folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
       FragmentService.start(network, replica);
       KeyFilterService.start(network, replica);
+      keep(ExtractService.start(network, replica, folder.resolve(store + "-extracts")));
     }
   }
 
@@ -74,7 +78,7 @@ final class SmallCluster implements AutoCloseable {
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
     GatewaySettings settings =
         new GatewaySettings(
-            "127.0.0.1", 0, folder.resolve(name), GRAPH_BASE, hash, null, origins, addresses);
+            "127.0.0.1", 0, folder.resolve(name), GRAPH_BASE, hash, null, origins, addresses, new CopySettings(64 << 20, Set.of()));
     Gateway gateway =
         keep(
             Gateway.start(

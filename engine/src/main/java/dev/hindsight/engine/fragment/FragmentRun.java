@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One fragment at work in a shard. It writes {@link Page}s, and waits between them. */
 final class FragmentRun extends ShardRun {
+  private static final int BATCH_ROWS = 4096;
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int PAGE_BYTES = 1 << 20;
   private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
 
@@ -55,7 +57,7 @@ final class FragmentRun extends ShardRun {
       @Nullable Footprint footprint,
       Cursors cursors,
       Demand first) {
-    super(view, parameters, dataset, nowMillis, fragment.items().length);
+    super(view, parameters, dataset, footprint, nowMillis, fragment.items().length, BATCH_ROWS, MEMORY_LIMIT_BYTES);
     this.fragment = fragment;
     this.deadline = deadline;
     this.footprint = footprint;
@@ -72,6 +74,7 @@ final class FragmentRun extends ShardRun {
       }
       byte[] page = takePage(0);
       Encoder.SPARES.giveBack(body);
+      releaseStrangers();
       demand.reply().complete(page);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       demand.reply().completeExceptionally(HindsightException.of(failure));
@@ -91,23 +94,6 @@ final class FragmentRun extends ShardRun {
       deadline.check();
       Fiber.breathe();
     }
-  }
-
-  @Override
-  protected void probing(int subject, int predicate, int object) {
-    if (footprint != null && !footprint.isTooLarge()) {
-      footprint.add(
-          hash(subject), hash(predicate), subject == UNBOUND ? hash(object) : Footprint.ANY);
-    }
-  }
-
-  private long hash(int id) {
-    if (id == UNBOUND) {
-      return Footprint.ANY;
-    }
-    Slice term = new Slice();
-    read(id, term);
-    return term.hash();
   }
 
   private Batch readKeys(Decoder in) {

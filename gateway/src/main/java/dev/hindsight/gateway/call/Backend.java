@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
@@ -18,7 +20,7 @@ import java.util.function.ToDoubleFunction;
  */
 public record Backend(
     LedgerClient ledger,
-    QueryRunner runner,
+    QueryRunner runner, ServingCopy copy, ServedCounts served,
     HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,
     Writer writer,

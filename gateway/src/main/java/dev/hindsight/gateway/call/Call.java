@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.query.ServingCopy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -307,6 +308,7 @@ public final class Call implements AutoCloseable {
         !parameters().chooses("cache", "on", "off") && transaction == null,
         transaction,
         null,
+        parameters().chooses("copies", "on", "off") || transaction != null ? ServingCopy.NONE : backend.copy(),
         this::awaitStore);
   }
 

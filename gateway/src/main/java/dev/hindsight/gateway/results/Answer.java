@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.results;
 
+import dev.hindsight.query.Served;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
@@ -27,11 +28,15 @@ public abstract sealed class Answer implements ResultSink
           .map(source -> AsciiString.cached(source.name().toLowerCase(Locale.ROOT)))
           .toList();
 
+  private static final AsciiString SERVED = AsciiString.cached("Hindsight-Served");
+  private static final List<AsciiString> SERVERS = Stream.of(Served.values()).map(by -> AsciiString.cached(by.label())).toList();
+
   private final Exchange exchange;
   private final Format format;
   private @Nullable Output output;
   private int sendAtBytes = HELD_BYTES;
   private long count;
+  private Served served = Served.STORES;
   private Runnable beforeSending = () -> {};
 
   Answer(Exchange exchange, Format format) {
@@ -46,6 +51,16 @@ public abstract sealed class Answer implements ResultSink
   @Override
   public final void plan(String id, PlanSource source) {
     exchange.response().header(PLAN, id).header(PLAN_SOURCE, SOURCES.get(source.ordinal()));
+  }
+
+  @Override
+  public final void served(Served by) {
+    served = by;
+    exchange.response().header(SERVED, SERVERS.get(by.ordinal()));
+  }
+
+  public final Served served() {
+    return served;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.query.Served;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -74,6 +75,11 @@ final class Descriptions implements ResultSink {
   @Override
   public void plan(String id, PlanSource source) {
     answer.plan(id, source);
+  }
+
+  @Override
+  public void served(Served by) {
+    answer.served(by);
   }
 
   @Override

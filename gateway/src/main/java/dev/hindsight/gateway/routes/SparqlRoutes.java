@@ -117,7 +117,9 @@ record SparqlRoutes(Learner learner) {
       return;
     }
     try {
-      answer(call, parsed, dataset).finish();
+      Answer answer = answer(call, parsed, dataset);
+      answer.finish();
+      call.backend().served().add(answer.served());
     } finally {
       logIfSlow(call);
     }

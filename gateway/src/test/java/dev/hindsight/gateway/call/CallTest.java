@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.query.ServingCopy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -65,8 +66,7 @@ class CallTest {
     backend =
         new Backend(
             ledger,
-            runner,
-            new HeadStart(new ResultCache(runner), false),
+            runner, ServingCopy.NONE, new ServedCounts(), new HeadStart(new ResultCache(runner), false),
             _ -> predictedMicros,
             new Writer(networks.start("gateway"), ledger, scratch),
             new Tokens(ledger, null),

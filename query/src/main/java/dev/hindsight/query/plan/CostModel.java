@@ -46,7 +46,8 @@ final class CostModel {
     }
     Slots keys = Planner.keys(item, method, flow.possible());
     double keyCount = flow.distinct(keys);
-    double sharing = joins ? plan.sharing() : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
+    boolean local = !joins && sources.isLocal(item.id());
+    double sharing = joins ? plan.sharing() : local ? 1 : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
     double micros = joins ? plan.settledMicros() : plan.micros();
 
     Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature(item, flow));
@@ -68,7 +69,7 @@ final class CostModel {
                   cardinalities.fanOut(item, pattern, flow, keys));
       double probes = flow.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
-      micros += joins ? 0 : dispatch(item, pattern, keys, keyCount, fetched);
+      micros += joins || local ? 0 : dispatch(item, pattern, keys, keyCount, fetched);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
     } else {
       next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);

@@ -1,5 +1,9 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.catalog.Catalog;
+import java.util.stream.Stream;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
@@ -15,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class Outline {
+  private static final int MAX_LOCALITIES = 8;
+
+  private record Locality(Summary summary, Layout layout, long stores, Coverage coverage, boolean local) {}
+
   private final Shape shape;
   private final Block root;
   private final List<Item> items;
@@ -24,6 +32,9 @@ public final class Outline {
 
   /** Kept for a statistics epoch, because every query needs its class. */
   volatile ShapeClass.@Nullable Scales scales;
+
+  /** The last few answers of {@link #isLocal}, which every query asks too. */
+  private volatile List<Locality> localities = List.of();
 
   Outline(Shape shape, Block root, List<Item> items, int blocks, int slots) {
     this.shape = shape;
@@ -82,6 +93,30 @@ public final class Outline {
                   case Operation.Service _ -> false;
                   default -> true;
                 });
+  }
+
+  /** Whether a copy covers all that this reads of some stores. */
+  public boolean isLocal(Catalog catalog, long stores, Coverage coverage) {
+    if (coverage == Coverage.NONE) {
+      return false;
+    }
+    List<Locality> known = localities;
+    for (Locality each : known) {
+      if (each.coverage == coverage
+          && each.stores == stores
+          && each.summary == catalog.summary()
+          && each.layout == catalog.layout()) {
+        return each.local;
+      }
+    }
+    boolean local = new Sources(this, catalog, stores, true, coverage).isAllLocal();
+    localities =
+        Stream.concat(
+                Stream.of(new Locality(catalog.summary(), catalog.layout(), stores, coverage, local)),
+                known.stream().filter(each -> each.stores != stores))
+            .limit(MAX_LOCALITIES)
+            .toList();
+    return local;
   }
 
   /** The item in words, with no query's constants. */

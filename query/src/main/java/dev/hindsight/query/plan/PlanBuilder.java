@@ -26,8 +26,13 @@ public final class PlanBuilder {
     OVERLAY
   }
 
-  /** A plan, and the width of its batches. */
-  public record Built(Plan plan, int slots) {}
+  /**
+   * A plan, and the width of its batches.
+   *
+   * @param readsCopy whether it reads the serving copy
+   * @param restricted whether the copy must then hide the stores that may not be read
+   */
+  public record Built(Plan plan, int slots, boolean readsCopy, boolean restricted) {}
 
   private final Choices choices;
   private final Sources sources;
@@ -35,6 +40,8 @@ public final class PlanBuilder {
   private final Leaves leaves;
   private final int keySlot;
   private int slots;
+  private boolean readsCopy;
+  private boolean restricted;
 
   /** The parameters of the fragment being built; null at the gateway. */
   private @Nullable BitSet shipped;
@@ -61,7 +68,7 @@ public final class PlanBuilder {
             outline.root(),
             Bound.NOTHING,
             new Demand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
-    return new Built(plan, builder.slots);
+    return new Built(plan, builder.slots, builder.readsCopy, builder.restricted);
   }
 
   private Plan block(Block block, Bound entry, Demand demand) {
@@ -119,7 +126,7 @@ public final class PlanBuilder {
               plan,
               part.moves().size() == 1 ? counter(item) : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
-              shipped == null && mode == Mode.FRAGMENTS ? Part.anchor(block, parts, at) : at);
+              shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id()) ? Part.anchor(block, parts, at) : at);
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));
@@ -127,7 +134,7 @@ public final class PlanBuilder {
 
   /** Whether the item's data is where the plan that is being built will run. */
   private boolean isLocal(Item item) {
-    return shipped != null;
+    return shipped != null || sources.isLocal(item.id());
   }
 
   private Plan here(Block block, Part part, Demand demand) {
@@ -213,6 +220,9 @@ public final class PlanBuilder {
     return switch (item.operation()) {
       case Pattern pattern -> {
         pattern.places().forEach(this::noted);
+        if (shipped == null) {
+          readLocally(pattern);
+        }
         yield pattern.match(
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
@@ -287,6 +297,12 @@ public final class PlanBuilder {
     Algebra modifier = subquery.modifiers().get(depth);
     Demand below = Modifiers.below(modifier, demand);
     if (shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
+      if (QuickCount.applies(modifier, subquery.body())
+          && sources.isLocal(subquery.body().items().getFirst().id())) {
+        Pattern counted = (Pattern) subquery.body().items().getFirst().operation();
+        readLocally(counted);
+        return QuickCount.local(modifier, counted);
+      }
       Plan count =
           QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets());
       Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
@@ -375,6 +391,11 @@ public final class PlanBuilder {
             uncounted(exists),
             uncounted(
                 new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
+  }
+
+  private void readLocally(Pattern pattern) {
+    readsCopy = true;
+    restricted |= sources.isRestricted(pattern);
   }
 
   /** Notes the parameters that a fragment will need. */

@@ -55,6 +55,17 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
                                         && pattern.variables().has(operand)));
   }
 
+  /** Such a count in the serving copy, which holds each triple once. */
+  static Plan local(Algebra modifier, Pattern pattern) {
+    int[] slots = slotsOf(modifier);
+    Operator count = Operators.compile(new Plan.Count(pattern.match(false), slots[0]));
+    return new Plan.External(new QuickCount(List.of(count), List.of(), slots));
+  }
+
+  private static int[] slotsOf(Algebra modifier) {
+    return ((Algebra.Group) modifier).aggregates().stream().mapToInt(Aggregate::slot).toArray();
+  }
+
   /** The plan of such a count, or null if this is something else. */
   static @Nullable Plan of(
       Algebra modifier, Block body, Sources sources, Leaves leaves, int keySlot, boolean forgets) {
@@ -69,8 +80,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
     if (predicates.size() > MAX_PREDICATES) {
       return null;
     }
-    int[] slots =
-        ((Algebra.Group) modifier).aggregates().stream().mapToInt(Aggregate::slot).toArray();
+    int[] slots = slotsOf(modifier);
     int[] parameters =
         whole.places().stream()
             .flatMap(

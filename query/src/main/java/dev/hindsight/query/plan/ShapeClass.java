@@ -14,9 +14,12 @@ import java.util.StringJoiner;
  * pattern. Weight w means about 8^w triples, and 0 an ordinary constant.
  */
 public final class ShapeClass {
+  /** Marks the class of queries that run wholly on a serving copy, where other plans are best. */
+  public static final long ON_COPY = 1L << 60;
+
   private static final int BITS = 3;
   private static final int MAX_WEIGHT = (1 << BITS) - 1;
-  private static final int MAX_PLACES = Long.SIZE / BITS;
+  private static final int MAX_PLACES = Long.numberOfTrailingZeros(ON_COPY) / BITS;
 
   record Place(int item, Term predicate, boolean subject, int parameter) {}
 
@@ -53,12 +56,16 @@ public final class ShapeClass {
   /** The weights in order, such as "0.3". */
   public static String describe(long shapeClass) {
     StringJoiner text = new StringJoiner(".");
-    long rest = shapeClass;
+    long rest = shapeClass & ~ON_COPY;
     do {
       text.add(Long.toString(rest & MAX_WEIGHT));
       rest >>>= BITS;
     } while (rest != 0);
-    return text.toString();
+    return text + (isOnCopy(shapeClass) ? " on a copy" : "");
+  }
+
+  public static boolean isOnCopy(long shapeClass) {
+    return (shapeClass & ON_COPY) != 0;
   }
 
   static int weight(long degree) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 record Site(long stores, @Nullable Operand subject, Slots variables) {
   /** The site that an item starts, or null if it runs at the gateway. */
   static @Nullable Site start(Item item, Slots certain, Sources sources) {
+    if (sources.isLocal(item.id())) {
+      return null;
+    }
     long stores = sources.of(item.id());
     return switch (item.operation()) {
       case Pattern pattern -> new Site(stores, pattern.subject(), pattern.variables());

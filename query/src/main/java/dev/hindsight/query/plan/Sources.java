@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import java.util.BitSet;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
@@ -17,6 +18,12 @@ public final class Sources {
   private final long allowed;
   private final boolean acrossPatterns;
   private final long[] masks;
+  private final Coverage coverage;
+
+  /** The items that must ask a store, because the copy does not cover something in them. */
+  private final BitSet fetched = new BitSet();
+
+  private final Block root;
 
   /** That a variable's term must be in some namespaces for a row to survive. */
   private record Bound(int slot, Namespaces namespaces) {}
@@ -27,6 +34,13 @@ public final class Sources {
    * @param acrossPatterns whether one pattern's summary may rule out another's sources
    */
   public Sources(Outline outline, Catalog catalog, long allowed, boolean acrossPatterns) {
+    this(outline, catalog, allowed, acrossPatterns, Coverage.NONE);
+  }
+
+  /** The same beside a serving copy. */
+  public Sources(Outline outline, Catalog catalog, long allowed, boolean acrossPatterns, Coverage coverage) {
+    this.coverage = coverage;
+    root = outline.root();
     this.catalog = catalog;
     this.allowed = allowed & catalog.layout().allStores();
     this.acrossPatterns = acrossPatterns;
@@ -37,6 +51,34 @@ public final class Sources {
   /** The mask of the stores that an item, or anything in it, may read. */
   public long of(int item) {
     return masks[item];
+  }
+
+  /** Whether the copy covers an item, and everything in it. */
+  public boolean isLocal(int item) {
+    return coverage != Coverage.NONE && !fetched.get(item);
+  }
+
+  public boolean isAllLocal() {
+    return coverage != Coverage.NONE && isLocal(root);
+  }
+
+  /** Whether the same items are local in both, which are of one outline. */
+  public boolean isAsLocalAs(Sources other) {
+    return (coverage == Coverage.NONE) == (other.coverage == Coverage.NONE) && fetched.equals(other.fetched);
+  }
+
+  /** Whether a store that may not be read could have matches of a pattern. */
+  boolean isRestricted(Pattern pattern) {
+    return (holders(pattern) & ~allowed) != 0;
+  }
+
+  private long holders(Pattern pattern) {
+    Term predicate = pattern.fixedPredicate();
+    return predicate == null ? layout().allStores() : catalog.summary().stores(predicate);
+  }
+
+  private boolean isLocal(Block block) {
+    return block.items().stream().noneMatch(item -> fetched.get(item.id()));
   }
 
   Catalog catalog() {
@@ -51,9 +93,7 @@ public final class Sources {
     List<Item> patterns =
         block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
     for (Item item : patterns) {
-      Term predicate = ((Pattern) item.operation()).fixedPredicate();
-      masks[item.id()] =
-          predicate == null ? allowed : allowed & catalog.summary().stores(predicate);
+      masks[item.id()] = allowed & holders((Pattern) item.operation());
     }
     List<Bound> bounds = outer;
     for (boolean changed = acrossPatterns; changed; ) {
@@ -65,6 +105,10 @@ public final class Sources {
       for (Item item : patterns) {
         changed |= narrow(item, bounds);
       }
+    }
+    for (Item item : patterns) {
+      long covered = coverage.stores(((Pattern) item.operation()).fixedPredicate());
+      fetched.set(item.id(), (masks[item.id()] & ~covered) != 0);
     }
     long all = 0;
     for (Item item : block.items()) {
@@ -84,6 +128,7 @@ public final class Sources {
             || walk.checks(walk.closure().subject())
             || walk.checks(walk.closure().object())) {
           masks[item.id()] |= stores;
+          fetched.set(item.id(), fetched.get(item.id()) || !isLocal(nested));
         }
       }
       all |= masks[item.id()];

@@ -1,0 +1,152 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.core.Folders;
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import org.slf4j.Logger;
+import dev.hindsight.storage.ShardStore;
+import java.util.Map;
+import dev.hindsight.catalog.Catalog;
+import java.util.UUID;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Executor;
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.storage.Extract;
+import dev.hindsight.commit.protocol.ShardBatch;
+import java.util.function.LongConsumer;
+import dev.hindsight.catalog.Shard;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.Change;
+
+/** Gives a copy the content that its stores had when it began. Methods block. */
+final class Base {
+  private static final Logger LOG = LoggerFactory.getLogger(Base.class);
+
+  private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
+
+  private final Copy copy;
+  private final LedgerClient ledger;
+  private final ReplicaClient replicas;
+  private final Room room;
+  private final Executor threads;
+
+  /** The gateway's memory for copies. */
+  interface Room {
+    long limitBytes();
+
+    /** Hears how large a scope's part of a store turned out. */
+    void measured(Catalog catalog, Scope scope, int store, long bytes);
+
+    /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
+    void makeFor(Copy copy, long bytes);
+  }
+
+  Base(Copy copy, LedgerClient ledger, ReplicaClient replicas, Room room, Executor threads) {
+    this.copy = copy;
+    this.ledger = ledger;
+    this.replicas = replicas;
+    this.room = room;
+    this.threads = threads;
+  }
+
+  /** Takes it from another holder if one has it or will, and else from the replicas. */
+  void build(PeerCopies peers, List<String> holders) throws IOException {
+    List<Integer> stores = BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
+    Path data = copy.folder.resolve("data");
+    Position borrowed = peers.borrow(copy.scope, holders, data, copy::checkOpen);
+    if (borrowed == null) {
+      copy.open(ShardStore.openResident(data));
+      extract(stores);
+      return;
+    }
+    room.makeFor(copy, bytesOf(Folders.list(data)));
+    copy.open(ShardStore.openResident(data));
+    // The files may hold some commits past their position. Applying those again ends in the same
+    // state, so the copy is exact once it has applied all that there were when it got the files.
+    Fiber.await(ledger.snapshot());
+    stores.forEach(store -> copy.reached(store, borrowed));
+  }
+
+  /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
+  void extract(List<Integer> stores) throws IOException {
+    Catalog catalog = Fiber.await(ledger.snapshot());
+    Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
+    try {
+      AtomicLong total = new AtomicLong(copy.bytes());
+      Map<Integer, CompletableFuture<List<Path>>> asked = new TreeMap<>();
+      stores.forEach(store -> asked.put(store, extract(catalog, store, folder, total)));
+      List<Integer> answered = new ArrayList<>();
+      List<Path> files = new ArrayList<>();
+      asked.forEach(
+          (store, answer) -> {
+            try {
+              files.addAll(Fiber.await(answer));
+              answered.add(store);
+            } catch (HindsightException failure) {
+              LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
+            }
+          });
+      add(files.size() <= 1 ? files : new Extract(_ -> true, _ -> true, copy::checkOpen).combine(files, folder).stream().toList());
+      answered.forEach(store -> copy.reached(store, Position.of(catalog)));
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private CompletableFuture<List<Path>> extract(Catalog catalog, int store, Path folder, AtomicLong total) {
+    AtomicLong own = new AtomicLong();
+    LongConsumer checkSize =
+        bytes -> {
+          room.measured(catalog, copy.scope, store, own.addAndGet(bytes));
+          if (total.addAndGet(bytes) > room.limitBytes()) {
+            copy.end("it does not fit");
+          }
+        };
+    CompletableFuture<List<Path>> all = CompletableFuture.completedFuture(List.of());
+    for (Shard shard : catalog.layout().shardsOf(store)) {
+      if (catalog.lastCommit(shard.id()) > 0) {
+        all =
+            all.thenCombine(
+                Background.call(threads, () -> replicas.extract(catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
+                (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
+      }
+    }
+    return all;
+  }
+
+  private void add(List<Path> files) throws IOException {
+    Change change = Change.NONE.withSegments(List.of(), files);
+    copy.checkOpen();
+    room.makeFor(copy, bytesOf(files));
+    requireNonNull(copy.store()).prepare(change);
+    copy.applyLate(change);
+  }
+
+  /** Whether there is room for a load's files, even if the copy holds all of their rows. */
+  boolean mayFollow(List<ShardBatch> batches) {
+    return copy.bytes() + LoadFiles.bytes(batches) <= room.limitBytes();
+  }
+
+  /** Whether adding a load that has already committed beats building the copy anew. */
+  boolean isWorthFetching(List<ShardBatch> batches) {
+    return mayFollow(batches) && LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
+  }
+
+  private static long bytesOf(List<Path> files) throws IOException {
+    long bytes = 0;
+    for (Path file : files) {
+      bytes += Files.size(file);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,350 @@
+package dev.hindsight.copy;
+
+import java.util.ArrayList;
+import org.slf4j.Logger;
+import dev.hindsight.storage.ShardStore;
+import java.util.Set;
+import dev.hindsight.core.Quad;
+import java.util.Map;
+import dev.hindsight.core.Decoder;
+import java.util.LinkedHashSet;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.query.plan.Coverage;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import dev.hindsight.catalog.Layout;
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.core.ErrorCode;
+import java.util.function.Predicate;
+import java.util.List;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.catalog.CommitRecord;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Term;
+import org.slf4j.LoggerFactory;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.core.HindsightException;
+
+import dev.hindsight.storage.Change;
+
+/**
+ * One merged store, and what it is exact for at each recent version.
+ *
+ * <pre>
+ * every store in scope:   no base --extract or borrow--> lagging <--> current
+ * </pre>
+ *
+ * <p>The store counts versions of its own, since a lagging store's commits are applied late. Queries
+ * take no lock. Nothing that blocks is done under this object's.
+ */
+final class Copy {
+  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+
+  /** A query on an older snapshot asks the stores. */
+  private static final int VERSIONS_KEPT = 1 << 14;
+
+  /** A longer jump is a rebuilt ledger, whose history may differ from the one that was applied. */
+  private static final long LONGEST_JUMP = 100_000_000;
+
+  private record State(long version, ShardStore store, long ownVersion, Coverage coverage) implements ServingCopy.State {
+    @Override
+    public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
+      try {
+        return store.view(ownVersion, graphs);
+      } catch (HindsightException _) {
+        return null;
+      }
+    }
+  }
+
+  final Scope scope;
+  final Path folder;
+  final LoadFiles loads;
+
+  private final long stores;
+  private final Runnable onLag;
+  private final AtomicReferenceArray<@Nullable State> states = new AtomicReferenceArray<>(VERSIONS_KEPT);
+  private final Map<Integer, Lag> lags = new HashMap<>();
+  private Catalog heard;
+  private Coverage coverage;
+  private volatile @Nullable ShardStore store;
+
+  /** Why some store can no longer catch up, so that a new copy is needed. */
+  private volatile @Nullable String stranded;
+
+  private volatile boolean ended;
+
+  /** A copy with no base yet. The callback runs under its lock. */
+  Copy(Scope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
+    this.scope = scope;
+    this.folder = folder;
+    this.loads = loads;
+    this.heard = heard;
+    this.onLag = onLag;
+    stores = scope.anyStores();
+    for (Store each : heard.layout().stores()) {
+      if ((stores & each.mask()) != 0) {
+        Lag lag = new Lag(null);
+        lag.add(new Lag.Missing(heard), heard);
+        lags.put(each.id(), lag);
+      }
+    }
+    coverage = Holdings.of(scope, lags);
+  }
+
+  ServingCopy.State at(long version) {
+    State state = states.get((int) (version % VERSIONS_KEPT));
+    return state != null && state.version == version ? state : ServingCopy.State.NONE;
+  }
+
+  synchronized void changed(dev.hindsight.catalog.Change change, Catalog after) {
+    if (ended) {
+      return;
+    }
+    try {
+      if (change instanceof CommitRecord record) {
+        take(record, after);
+      }
+      heard = after;
+      publish();
+    } catch (RuntimeException failure) {
+      fail(failure);
+    }
+  }
+
+  synchronized void jumped(Catalog to) {
+    if (to.version() - heard.version() > LONGEST_JUMP) {
+      end("the ledger was rebuilt");
+    }
+    if (ended) {
+      return;
+    }
+    for (Store each : to.layout().stores()) {
+      if ((stores & each.mask()) != 0
+          && to.layout().shardsOf(each.id()).stream().anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
+        Lag lag = lagOf(each.id());
+        lag.touchesAll = true;
+        lag.add(new Lag.Missing(to), to);
+      }
+    }
+    coverage = Holdings.of(scope, lags);
+    heard = to;
+    publish();
+  }
+
+  private void take(CommitRecord record, Catalog after) {
+    Layout layout = after.layout();
+    long written = 0;
+    for (int shard : record.shards()) {
+      written |= 1L << layout.shard(shard).store();
+    }
+    List<ShardBatch> carried = null;
+    for (long rest = written & stores; rest != 0; rest &= rest - 1) {
+      int id = Long.numberOfTrailingZeros(rest);
+      List<ShardBatch> batches = List.of();
+      boolean touched = scope.isTouched(record, id);
+      if (touched) {
+        carried = carried == null ? ShardBatch.decode(record.carried()) : carried;
+        batches = batchesOf(carried, layout, id);
+      }
+      // A store's batches are carried all together, or not at all.
+      boolean missing = touched && batches.isEmpty();
+      if (lags.containsKey(id) || missing || (touched && !applyAtOnce(id, batches))) {
+        Lag lag = lagOf(id);
+        lag.add(missing ? new Lag.Missing(after) : new Lag.Known(after.version(), record.shards(), batches), after);
+        if (touched && lag.touch(record, id)) {
+          coverage = Holdings.of(scope, lags);
+        }
+      }
+    }
+  }
+
+  static List<ShardBatch> batchesOf(List<ShardBatch> carried, Layout layout, int store) {
+    List<ShardBatch> batches = new ArrayList<>(1);
+    for (ShardBatch each : carried) {
+      if (layout.shard(each.shard()).store() == store) {
+        batches.add(each);
+      }
+    }
+    return batches;
+  }
+
+  private boolean applyAtOnce(int id, List<ShardBatch> batches) {
+    ShardStore open = store;
+    if (open == null || !open.isKeepingUp()) {
+      return false;
+    }
+    Change change = quadsOf(id, batches);
+    Change files = loads.fetched(batches);
+    if (files == null || !open.isPrepared(files)) {
+      return false;
+    }
+    open.apply(open.appliedVersion() + 1, change.withSegments(files.subtractedSegments(), files.addedSegments()));
+    loads.applied(batches);
+    return true;
+  }
+
+  /** What one commit's batches do to the copy, apart from their files. */
+  Change quadsOf(int id, List<ShardBatch> batches) {
+    Set<Term> cleared = new LinkedHashSet<>();
+    List<Quad> deletes = new ArrayList<>();
+    List<Quad> inserts = new ArrayList<>();
+    for (ShardBatch part : batches) {
+      Change change = Change.decode(new Decoder(part.batch().change()));
+      cleared.addAll(change.clearedGraphs());
+      keepHeld(id, change.deletes(), deletes);
+      keepHeld(id, change.inserts(), inserts);
+    }
+    return Change.of(List.copyOf(cleared), deletes, inserts);
+  }
+
+  private void keepHeld(int id, List<Quad> quads, List<Quad> into) {
+    for (Quad quad : quads) {
+      if (scope.holds(id, quad.predicate())) {
+        into.add(quad);
+      }
+    }
+  }
+
+  /** The store's lag. A new one starts where the feed has been heard to. */
+  private Lag lagOf(int id) {
+    Lag lag = lags.get(id);
+    if (lag == null) {
+      lag = new Lag(Position.of(heard));
+      lags.put(id, lag);
+      onLag.run();
+    }
+    return lag;
+  }
+
+  private void publish() {
+    ShardStore open = store;
+    if (open != null && !ended) {
+      states.set((int) (heard.version() % VERSIONS_KEPT), new State(heard.version(), open, open.appliedVersion(), coverage));
+    }
+  }
+
+  /** Takes over the store that holds, or will hold, the base. */
+  void open(ShardStore opened) {
+    store = opened;
+    opened.failure().thenAccept(this::fail);
+  }
+
+  @Nullable ShardStore store() {
+    return store;
+  }
+
+  /** Applies a small or prepared part of what a lagging store lacks. */
+  synchronized void applyLate(Change change) {
+    checkOpen();
+    ShardStore open = requireNonNull(store);
+    open.apply(open.appliedVersion() + 1, change);
+    publish();
+  }
+
+  /** Notes how far a lagging store has been applied. */
+  synchronized void reached(int id, Position position) {
+    Lag lag = requireNonNull(lags.get(id));
+    lag.position = position;
+    lag.failures = 0;
+  }
+
+  synchronized @Nullable Position position(int id) {
+    return requireNonNull(lags.get(id)).position;
+  }
+
+  /** What a lagging store needs next. If nothing, it is current from now on. */
+  synchronized Lag.@Nullable Entry nextOrCurrent(int id) {
+    Lag.Entry next = requireNonNull(lags.get(id)).next();
+    if (next == null) {
+      lags.remove(id);
+      coverage = Holdings.of(scope, lags);
+      publish();
+    }
+    return next;
+  }
+
+  /** The lagging stores that nobody works on, and that are due. The caller now does. */
+  synchronized List<Integer> claimLagging() {
+    List<Integer> claimed = new ArrayList<>();
+    long now = System.nanoTime();
+    lags.forEach(
+        (id, lag) -> {
+          if (!ended && !lag.claimed && now - lag.retryAtNanos >= 0) {
+            lag.claimed = true;
+            claimed.add(id);
+          }
+        });
+    return claimed;
+  }
+
+  /** Ends a claim that did not succeed. Each failure in a row puts the next try off for longer. */
+  synchronized void retryLater(int id) {
+    Lag lag = requireNonNull(lags.get(id));
+    lag.claimed = false;
+    lag.retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
+  }
+
+  /** The mask of the stores that lag. */
+  synchronized long lagging() {
+    return lags.keySet().stream().mapToLong(id -> 1L << id).sum();
+  }
+
+  /** Whether some store has failed to catch up. */
+  synchronized boolean isStuck() {
+    return lags.values().stream().anyMatch(lag -> lag.failures > 0);
+  }
+
+  /** Where the copy stands if no store lags, and otherwise null. */
+  synchronized @Nullable Position positionIfCurrent() {
+    return lags.isEmpty() && !ended ? Position.of(heard) : null;
+  }
+
+  synchronized Catalog heard() {
+    return heard;
+  }
+
+  long bytes() {
+    ShardStore open = store;
+    return open == null ? 0 : open.diskBytes();
+  }
+
+  void strand(String why) {
+    stranded = why;
+  }
+
+  /** Why it should be replaced, if it should. Until then it serves what it can. */
+  @Nullable String wear() {
+    ShardStore open = store;
+    return stranded != null || open == null || open.unmergedBytes() < open.diskBytes() / 4
+        ? stranded
+        : "a quarter of it has changed since it was built";
+  }
+
+  void fail(Throwable cause) {
+    if (!ended) {
+      LOG.warn("The serving copy is given up: {}", cause.toString());
+      end("it failed");
+    }
+  }
+
+  /** From now on it follows nothing. What it has published stays true. */
+  void end(String why) {
+    stranded = why;
+    ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void checkOpen() {
+    if (ended) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the copy is no longer wanted");
+    }
+  }
+}

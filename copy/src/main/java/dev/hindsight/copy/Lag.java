@@ -1,0 +1,104 @@
+package dev.hindsight.copy;
+
+import java.util.ArrayDeque;
+import dev.hindsight.catalog.CommitRecord;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Deque;
+import static java.util.Objects.requireNonNull;
+import dev.hindsight.core.Term;
+import java.util.List;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.commit.protocol.ShardBatch;
+
+/** What a copy has yet to apply of one store. Its copy's lock guards it. */
+final class Lag {
+  /** Past this, the queue is dropped and its commits are fetched from replicas. */
+  private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  /** Commits of the store, in order. */
+  sealed interface Entry {
+    long version();
+  }
+
+  /** One commit, with those of its batches that matter to the copy. */
+  record Known(long version, int[] shards, List<ShardBatch> batches) implements Entry {
+    long weight() {
+      return 64 + batches.stream().mapToLong(part -> part.batch().weight()).sum();
+    }
+  }
+
+  /** Whatever commits there are up to a catalog's version. Replicas have them. */
+  record Missing(Catalog through) implements Entry {
+    @Override
+    public long version() {
+      return through.version();
+    }
+  }
+
+  /** The predicates that waiting commits touch, unless they may touch any. */
+  final Set<Term> touched = new HashSet<>();
+
+  boolean touchesAll;
+
+  /** Whether a thread is working on it. */
+  boolean claimed;
+
+  /** When the next attempt may start. */
+  long retryAtNanos = System.nanoTime();
+
+  int failures;
+
+  /** How far the copy holds the store. Null until it has the store's base. */
+  @Nullable Position position;
+
+  private final Deque<Entry> queue = new ArrayDeque<>();
+  private long queuedBytes;
+
+  Lag(@Nullable Position position) {
+    this.position = position;
+    touchesAll = position == null;
+  }
+
+  /** Adds an entry, which leads to a catalog. */
+  void add(Entry entry, Catalog after) {
+    queuedBytes += weight(entry);
+    if (queuedBytes > MOST_QUEUED_BYTES) {
+      queue.clear();
+      queuedBytes = 0;
+      queue.add(new Missing(after));
+      return;
+    }
+    if (entry instanceof Missing && queue.peekLast() instanceof Missing) {
+      queuedBytes -= weight(queue.removeLast());
+    }
+    queue.add(entry);
+  }
+
+  /** The first entry that the position has not passed, or null if the store has caught up. */
+  @Nullable Entry next() {
+    long applied = requireNonNull(position).version();
+    while (!queue.isEmpty() && queue.getFirst().version() <= applied) {
+      queuedBytes -= weight(queue.removeFirst());
+    }
+    return queue.peekFirst();
+  }
+
+  /** Notes what a commit touches, and says whether that is news. */
+  boolean touch(CommitRecord record, int store) {
+    if (touchesAll) {
+      return false;
+    }
+    touchesAll = (record.wholeStores() >>> store & 1) != 0;
+    boolean news = touchesAll;
+    for (CommitRecord.Effect effect : record.effects()) {
+      news |= effect.store() == store && touched.add(effect.predicate());
+    }
+    return news;
+  }
+
+  private static long weight(Entry entry) {
+    return entry instanceof Known known ? known.weight() : 0;
+  }
+}

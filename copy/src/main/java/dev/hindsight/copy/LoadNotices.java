@@ -1,0 +1,54 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.commit.CopyHolders;
+import java.util.concurrent.CompletableFuture;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.wire.Service;
+import dev.hindsight.wire.Network;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.catalog.Store;
+import java.util.List;
+/** Tells gateways of a bulk load before it commits, and waits a while for them to take it in. */
+final class LoadNotices implements CopyHolders {
+  static final int EXPECT = 2;
+
+  /** A gateway answers within this time, with a byte if it is still at work. */
+  static final long POLL_MILLIS = 400;
+
+  private static final long SILENCE_MILLIS = 2_000;
+  private static final long LEAST_WAIT_MILLIS = 10_000;
+  private static final long MOST_WAIT_MILLIS = 120_000;
+  private static final long BYTES_PER_MILLI = 2_000;
+
+  private final Network network;
+  private final List<String> gateways;
+  private final CopySettings settings;
+
+  LoadNotices(Network network, List<String> gateways, CopySettings settings) {
+    this.network = network;
+    this.gateways = gateways;
+    this.settings = settings;
+  }
+
+  @Override
+  public boolean mayCopy(Store store) {
+    return settings.mayCopy(store);
+  }
+
+  @Override
+  public CompletableFuture<?> expect(List<ShardBatch> load) {
+    byte[] request = new Encoder().number(EXPECT).bytes(ShardBatch.encode(load)).toBytes();
+    long waitMillis = Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + LoadFiles.bytes(load) / BYTES_PER_MILLI);
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    return CompletableFuture.allOf(
+        gateways.stream().map(gateway -> poll(gateway, request, endNanos)).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<?> poll(String gateway, byte[] request, long endNanos) {
+    return network
+        .call(gateway, Service.COPY, request, SILENCE_MILLIS)
+        .handle((reply, failure) -> failure == null && reply.length > 0 && System.nanoTime() - endNanos < 0)
+        .thenCompose(again -> again ? poll(gateway, request, endNanos) : CompletableFuture.completedFuture(null));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.hindsight.copy;
+
+import java.util.List;
+import dev.hindsight.catalog.Catalog;
+/** Decides what a gateway's copy holds. It is asked about once a second, while queries come. */
+public interface Placement {
+  /**
+   * One gateway's share.
+   *
+   * @param holders all gateways with this scope, in an order that they agree on
+   * @param reason why, for an operator
+   */
+  record Assignment(Scope scope, List<String> holders, String reason) {}
+
+  Assignment assign(Catalog catalog, Sizes sizes);
+
+  /** Everything that may be copied, in every gateway, if that fits. */
+  static Placement everything(CopySettings settings, List<String> gateways) {
+    return (catalog, sizes) -> {
+      Scope whole = Scope.whole(settings.copiedStores(catalog.layout()));
+      return settings.limitBytes() > 0 && sizes.bytes(catalog, whole) <= settings.limitBytes()
+          ? new Assignment(whole, gateways, "everything fits")
+          : new Assignment(Scope.NOTHING, gateways, "the data does not fit");
+    };
+  }
+}

@@ -1,0 +1,114 @@
+package dev.hindsight.copy;
+
+import java.util.ArrayList;
+import dev.hindsight.replica.Loans;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.wire.Service;
+import dev.hindsight.commit.protocol.SegmentFile;
+import java.io.IOException;
+import dev.hindsight.catalog.Layout;
+import java.nio.file.Files;
+import static java.util.Objects.requireNonNull;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+import dev.hindsight.commit.protocol.ShardBatch;
+import java.util.function.LongConsumer;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.hindsight.catalog.Shard;
+import java.nio.file.Path;
+import java.util.Collections;
+import dev.hindsight.replica.Commit;
+
+/** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */
+final class ReplicaClient {
+  private static final long ANSWER_MILLIS = 3_000;
+
+  private interface Attempt<T> {
+    T on(String node) throws IOException;
+  }
+
+  private final Network network;
+
+  ReplicaClient(Network network) {
+    this.network = network;
+  }
+
+  /** Has a replica write what a scope holds of a shard, and copies that into a folder. */
+  List<Path> extract(Catalog catalog, Shard shard, Scope scope, Path folder, LongConsumer checkSize, Runnable checkCancelled)
+      throws IOException {
+    return onSome(
+        shard,
+        node -> {
+          byte[] request = ExtractService.request(ThreadLocalRandom.current().nextLong(), catalog, shard, scope);
+          byte[] reply = {};
+          while (reply.length == 0) {
+            checkCancelled.run();
+            reply = Fiber.await(network.call(node, Service.EXTRACT, request, ANSWER_MILLIS));
+          }
+          Loans.Offer offer = Loans.Offer.decode(reply);
+          checkSize.accept(offer.files().stream().mapToLong(Loans.Item::length).sum());
+          return LentFiles.download(network, node, Service.EXTRACT, offer, folder, checkCancelled);
+        });
+  }
+
+  /**
+   * Some of the commits that follow one in a shard. It fails as {@code VERSION_GONE} if a replica
+   * that has applied them no longer has them in its log, and no other has.
+   */
+  List<Commit> commitsAfter(Shard shard, long commit) throws IOException {
+    return onSome(
+        shard,
+        node -> {
+          long applied = new Decoder(ask(node, shard, new ReplicaRequest.Probe())).number();
+          List<Commit> commits = Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(commit, List.of())));
+          if (commits.isEmpty()) {
+            throw applied > commit
+                ? new HindsightException(ErrorCode.VERSION_GONE, "replicas have forgotten some commits")
+                : new HindsightException(ErrorCode.NOT_READY, node + " has not caught up");
+          }
+          return commits;
+        });
+  }
+
+  /** Copies one file of a load into a folder. */
+  Path loadFile(Layout layout, ShardBatch part, SegmentFile file, Path folder) throws IOException {
+    Shard shard = layout.shard(part.shard());
+    Path target = folder.resolve(Integer.toString(file.number()));
+    return onSome(
+        shard,
+        node -> {
+          Files.deleteIfExists(target);
+          SegmentFile.download(offset -> ask(node, shard, new ReplicaRequest.ReadSegment(file, offset)), file.length(), target);
+          if (!SegmentFile.of(file.load(), file.number(), target).equals(file)) {
+            throw new HindsightException(ErrorCode.NOT_READY, "a load's file arrived damaged");
+          }
+          return target;
+        });
+  }
+
+  private byte[] ask(String node, Shard shard, ReplicaRequest request) {
+    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));
+  }
+
+  private <T> T onSome(Shard shard, Attempt<T> attempt) throws IOException {
+    List<String> nodes = new ArrayList<>(shard.nodes());
+    Collections.shuffle(nodes);
+    HindsightException worst = null;
+    for (String node : nodes) {
+      try {
+        return attempt.on(node);
+      } catch (HindsightException failure) {
+        if (failure.code() == ErrorCode.CANCELLED) {
+          throw failure;
+        }
+        worst = worst != null && worst.code() == ErrorCode.VERSION_GONE ? worst : failure;
+      }
+    }
+    throw requireNonNull(worst);
+  }
+}

@@ -1,0 +1,372 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.commit.CopyHolders;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import dev.hindsight.storage.ShardStore;
+import org.slf4j.Logger;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.wire.Service;
+import java.util.UUID;
+import java.util.concurrent.ScheduledExecutorService;
+import java.nio.file.Files;
+import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+import dev.hindsight.ledger.CommitListener;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.commit.protocol.ShardBatch;
+import java.util.concurrent.ExecutorService;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import dev.hindsight.catalog.Store;
+import org.slf4j.LoggerFactory;
+import dev.hindsight.query.ServingCopy;
+import java.util.concurrent.Executors;
+import static java.util.Objects.requireNonNullElse;
+import dev.hindsight.storage.Change;
+
+/**
+ * A gateway's serving copy, and the successor that is built beside it when its scope has changed or
+ * it is worn. Nothing is built, fetched or prepared unless queries are coming.
+ */
+public final class ServingCopies implements ServingCopy, CommitListener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServingCopies.class);
+
+  private static final long TICK_MILLIS = 100;
+  private static final int TICKS_PER_REVIEW = 10;
+
+  /** For this long after a query, the copy is looked after. */
+  private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Queries whose snapshots are from before a new copy was current have started by then. */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long MOST_REST_SECONDS = 64;
+
+  /**
+   * What a gateway holds.
+   *
+   * @param lagging the mask of the stores for which it is behind
+   * @param building the scope of the copy that is being built, if one is
+   */
+  public record Status(Scope scope, long bytes, long lagging, @Nullable Scope building, String reason, long builds) {}
+
+  /** A copy, and what works on it. */
+  private record Kept(Copy copy, Base base, CatchUp catchUp) {}
+
+  private final LedgerClient ledger;
+  private final CopySettings settings;
+  private final Placement placement;
+  private final Path folder;
+  private final ReplicaClient replicas;
+  private final PeerCopies peers;
+  private final LoadNotices notices;
+  private final Sizes sizes = new Sizes();
+  private final ExecutorService threads = Background.threads("copy");
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("copies").factory());
+
+  private volatile @Nullable Kept current;
+  private volatile @Nullable Kept next;
+  private volatile Placement.@Nullable Assignment assigned;
+  private volatile boolean asked;
+  private volatile boolean wanted;
+  private volatile long builds;
+  private @Nullable Catalog heard;
+
+  // The timer's own.
+  private long askedNanos = System.nanoTime() - WANTED_NANOS;
+  private long restUntilNanos = System.nanoTime();
+  private long restSeconds;
+  private long ticks;
+
+  private ServingCopies(
+      Network network, LedgerClient ledger, List<String> gateways, CopySettings settings, Placement placement, Path folder) {
+    this.ledger = ledger;
+    this.settings = settings;
+    this.placement = placement;
+    this.folder = folder;
+    replicas = new ReplicaClient(network);
+    peers = new PeerCopies(network);
+    notices = new LoadNotices(network, gateways, settings);
+  }
+
+  /**
+   * Starts with no copy.
+   *
+   * @param gateways the names of all gateways, this one too
+   * @param folder for it alone; what an earlier run left there is deleted
+   */
+  public static ServingCopies start(
+      Network network, LedgerClient ledger, List<String> gateways, CopySettings settings, Placement placement, Path folder) {
+    Background.delete(folder);
+    ServingCopies copies = new ServingCopies(network, ledger, gateways, settings, placement, folder);
+    network.serve(Service.COPY, copies::handle);
+    ledger.listen(copies);
+    copies.timer.scheduleWithFixedDelay(copies::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    return copies;
+  }
+
+  /** For this gateway's writer. */
+  public CopyHolders holders() {
+    return notices;
+  }
+
+  public Sizes sizes() {
+    return sizes;
+  }
+
+  public Status status() {
+    Kept serving = current;
+    Kept building = next;
+    Placement.Assignment share = assigned;
+    return new Status(
+        serving == null ? Scope.NOTHING : serving.copy.scope,
+        serving == null ? 0 : serving.copy.bytes(),
+        serving == null ? 0 : serving.copy.lagging(),
+        building == null ? null : building.copy.scope,
+        share == null ? "no query has come yet" : share.reason(),
+        builds);
+  }
+
+  @Override
+  public State at(Catalog catalog) {
+    if (!asked) {
+      asked = true;
+    }
+    Kept serving = current;
+    return serving == null ? State.NONE : serving.copy.at(catalog.version());
+  }
+
+  @Override
+  public synchronized void changed(dev.hindsight.catalog.Change change, Catalog after) {
+    heard = after;
+    for (Kept kept : all()) {
+      kept.copy.changed(change, after);
+    }
+  }
+
+  @Override
+  public synchronized void jumped(Catalog to) {
+    heard = to;
+    all().forEach(kept -> kept.copy.jumped(to));
+  }
+
+  private synchronized List<Kept> all() {
+    Kept serving = current;
+    Kept building = next;
+    if (serving == null || building == null) {
+      return serving != null ? List.of(serving) : building != null ? List.of(building) : List.of();
+    }
+    return List.of(serving, building);
+  }
+
+  private void tick() {
+    try {
+      boolean woken = asked && !wanted;
+      if (asked) {
+        asked = false;
+        askedNanos = System.nanoTime();
+      }
+      boolean active = System.nanoTime() - askedNanos < WANTED_NANOS;
+      if (++ticks % TICKS_PER_REVIEW == 0 || woken) {
+        tidy();
+        if (active) {
+          review();
+        }
+      }
+      wanted = active;
+      catchUp();
+    } catch (RuntimeException failure) {
+      LOG.warn("The serving copy was not looked after", failure);
+    }
+  }
+
+  private void catchUp() {
+    Kept serving = current;
+    if (serving != null && wanted) {
+      serving.catchUp.start();
+    }
+  }
+
+  private void tidy() {
+    peers.expire();
+    all().forEach(kept -> kept.copy.loads.expire());
+    Kept serving = current;
+    if (serving == null) {
+      return;
+    }
+    if (serving.copy.bytes() > settings.limitBytes()) {
+      serving.copy.end("it has outgrown its memory");
+    }
+    if (serving.copy.hasEnded()) {
+      retire(serving);
+    } else {
+      requireNonNull(serving.copy.store()).scrub();
+    }
+  }
+
+  /** Starts or stops a build, if the copy that is wanted is not the one at hand. */
+  private void review() {
+    Catalog catalog = ledger.latest();
+    if (catalog == null) {
+      return;
+    }
+    Placement.Assignment share = placement.assign(catalog, sizes);
+    assigned = share;
+    Kept serving = current;
+    Kept building = next;
+    if (building != null) {
+      if (!building.copy.scope.equals(share.scope())) {
+        building.copy.end("its scope has changed");
+      }
+    } else if (share.scope().equals(Scope.NOTHING)) {
+      if (serving != null) {
+        retire(serving);
+      }
+    } else if (serving != null && serving.copy.scope.equals(share.scope()) && serving.copy.wear() == null) {
+      restSeconds = System.nanoTime() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
+    } else if (System.nanoTime() - restUntilNanos >= 0) {
+      // Builds that follow one another, as when each fails, do so ever more slowly.
+      restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
+      restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
+      String why = serving == null ? share.reason() : requireNonNullElse(serving.copy.wear(), share.reason());
+      Kept begun = begin(share.scope());
+      threads.execute(() -> build(begun, share.holders(), why));
+    }
+  }
+
+  private synchronized Kept begin(Scope scope) {
+    Path own = folder.resolve(UUID.randomUUID().toString());
+    Copy copy =
+        new Copy(scope, own, new LoadFiles(scope, own, replicas, threads), requireNonNull(heard), () -> timer.execute(this::catchUp));
+    Base base = new Base(copy, ledger, replicas, new Memory(), threads);
+    Kept kept = new Kept(copy, base, new CatchUp(copy, base, replicas, threads));
+    next = kept;
+    return kept;
+  }
+
+  private void build(Kept kept, List<String> holders, String why) {
+    long start = System.nanoTime();
+    try {
+      Files.createDirectories(kept.copy.folder);
+      kept.base.build(peers, holders);
+      Fiber.await(kept.catchUp.start());
+      Fiber.sleepNanos(current == null ? 0 : HANDOVER_NANOS);
+      kept.copy.checkOpen();
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      LOG.info("No serving copy was built: {}", requireNonNullElse(kept.copy.wear(), failure.toString()));
+      retire(kept);
+      return;
+    }
+    Kept replaced;
+    synchronized (this) {
+      replaced = current;
+      current = kept;
+      next = null;
+      builds = builds + 1;
+    }
+    LOG.info(
+        "A serving copy of {} MiB was built in {} ms: {}",
+        kept.copy.bytes() >> 20,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start),
+        why);
+    if (replaced != null) {
+      retire(replaced);
+    }
+  }
+
+  /** Its memory is freed once the queries that are reading it have ended. */
+  private void retire(Kept kept) {
+    synchronized (this) {
+      current = current == kept ? null : current;
+      next = next == kept ? null : next;
+    }
+    kept.copy.end("it was replaced");
+    ShardStore store = kept.copy.store();
+    if (store != null) {
+      store.close();
+    }
+    Background.delete(kept.copy.folder);
+  }
+
+  private final class Memory implements Base.Room {
+    @Override
+    public long limitBytes() {
+      return settings.limitBytes();
+    }
+
+    @Override
+    public void measured(Catalog catalog, Scope scope, int store, long bytes) {
+      sizes.measured(catalog, scope, store, bytes);
+    }
+
+    @Override
+    public void makeFor(Copy copy, long bytes) {
+      Kept serving = current;
+      if (serving != null && serving.copy != copy && serving.copy.bytes() + copy.bytes() + bytes > settings.limitBytes()) {
+        retire(serving);
+      }
+    }
+  }
+
+  private CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    return switch (in.natural()) {
+      case LentFiles.READ -> Background.call(threads, () -> peers.read(in));
+      case PeerCopies.BORROW -> Background.call(threads, () -> lend(Scope.decode(in)));
+      case LoadNotices.EXPECT ->
+          expect(ShardBatch.decode(in.bytes()))
+              .handle((_, _) -> new byte[0])
+              .completeOnTimeout(new byte[1], LoadNotices.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      default -> throw Decoder.malformed("unknown request about a copy");
+    };
+  }
+
+  /** A request for the copy counts as a query, so that a builder with no clients builds too. */
+  private byte[] lend(Scope scope) throws IOException {
+    asked = true;
+    Fiber.await(ledger.snapshot());
+    Kept serving = current;
+    if (serving != null && serving.copy.scope.equals(scope) && serving.copy.wear() == null) {
+      return peers.lend(serving.copy);
+    }
+    Placement.Assignment share = assigned;
+    boolean coming = !wanted || (share != null && share.scope().equals(scope));
+    return (coming ? PeerCopies.Answer.LATER : PeerCopies.Answer.NO).encode().toBytes();
+  }
+
+  /** Fetches and prepares a load's files, so that its commit can be applied at once. */
+  private CompletableFuture<?> expect(List<ShardBatch> load) {
+    Catalog catalog = ledger.latest();
+    if (!wanted || catalog == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<CompletableFuture<?>> waits = new ArrayList<>();
+    for (Kept kept : all()) {
+      for (Store store : catalog.layout().stores()) {
+        List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
+        if (!own.isEmpty() && (kept.copy.scope.anyStores() & store.mask()) != 0 && kept.base.mayFollow(load)) {
+          CompletableFuture<Change> files = kept.copy.loads.fetch(catalog.layout(), store.id(), own, kept.copy::checkOpen);
+          if (kept == current) {
+            waits.add(files.thenAcceptAsync(requireNonNull(kept.copy.store())::prepare, threads));
+          }
+        }
+      }
+    }
+    return CompletableFuture.allOf(waits.toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+    all().forEach(kept -> kept.copy.end("the gateway is stopping"));
+    threads.close();
+    all().forEach(this::retire);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.hindsight.query;
+
+import dev.hindsight.core.Term;
+import java.util.function.Predicate;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+import dev.hindsight.storage.ShardView;
+/** A gateway's own merged copy of some of the stores' data. */
+public interface ServingCopy {
+  ServingCopy NONE = _ -> State.NONE;
+
+  /** The copy as of one version. */
+  interface State {
+    State NONE =
+        new State() {
+          @Override
+          public Coverage coverage() {
+            return Coverage.NONE;
+          }
+
+          @Override
+          public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
+            return null;
+          }
+        };
+
+    Coverage coverage();
+
+    /**
+     * Its rows in some graphs, or in all. They are exact only where {@link #coverage} says so.
+     * Null if the copy has moved on or failed meanwhile.
+     */
+    @Nullable ShardView open(@Nullable Predicate<Term> graphs);
+  }
+
+  /** It never waits. */
+  State at(Catalog catalog);
+}
