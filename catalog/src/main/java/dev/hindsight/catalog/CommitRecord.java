@@ -26,6 +26,7 @@ public record CommitRecord(
     implements Change {
   /** No IRI is empty. An effect on this predicate marks a record as {@linkplain #isVague vague}. */
   static final Term UNLISTED = Term.iri("");
+
   private static final byte[] NOTHING = {};
 
   public CommitRecord(

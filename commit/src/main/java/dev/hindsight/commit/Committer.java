@@ -252,7 +252,7 @@ public final class Committer {
         }
         return;
       }
-      
+
       List<ShardBatch> carried = split.carried(copies);
       CompletableFuture<List<Holder>> staged = staging.start();
       if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {

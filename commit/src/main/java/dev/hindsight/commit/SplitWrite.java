@@ -1,6 +1,5 @@
 package dev.hindsight.commit;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -24,10 +23,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A write as one batch per shard and a record for the ledger, under one catalog. */
 final class SplitWrite {
   private static final int MOST_COUNTS_RESET = 2000;
+
   /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
   private static final int MOST_CARRIED_BYTES = 64 << 10;
 

@@ -1,16 +1,17 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.core.Folders;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ExecutorService;
-import java.nio.file.Path;
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Runs work that blocks. */
 final class Background {
   private static final Logger LOG = LoggerFactory.getLogger(Background.class);
@@ -22,7 +23,8 @@ final class Background {
   private Background() {}
 
   static ExecutorService threads(String name) {
-    return Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+    return Executors.newCachedThreadPool(
+        Thread.ofPlatform().daemon().name(name + "-", 0).factory());
   }
 
   static <T extends @Nullable Object> CompletableFuture<T> call(Executor threads, Work<T> work) {

@@ -1,32 +1,33 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.core.Folders;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.ArrayList;
-import org.slf4j.Logger;
-import dev.hindsight.storage.ShardStore;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
-import java.util.UUID;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.storage.Change;
+import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.BitSet;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.Executor;
-import dev.hindsight.wire.Fiber;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.storage.Extract;
-import dev.hindsight.commit.protocol.ShardBatch;
-import java.util.function.LongConsumer;
-import dev.hindsight.catalog.Shard;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.storage.Change;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives a copy the content that its stores had when it began. Methods block. */
 final class Base {
@@ -96,14 +97,19 @@ final class Base {
               LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
             }
           });
-      add(files.size() <= 1 ? files : new Extract(_ -> true, _ -> true, copy::checkOpen).combine(files, folder).stream().toList());
+      add(
+          files.size() <= 1
+              ? files
+              : new Extract(_ -> true, _ -> true, copy::checkOpen)
+                  .combine(files, folder).stream().toList());
       answered.forEach(store -> copy.reached(store, Position.of(catalog)));
     } finally {
       Folders.delete(folder);
     }
   }
 
-  private CompletableFuture<List<Path>> extract(Catalog catalog, int store, Path folder, AtomicLong total) {
+  private CompletableFuture<List<Path>> extract(
+      Catalog catalog, int store, Path folder, AtomicLong total) {
     AtomicLong own = new AtomicLong();
     LongConsumer checkSize =
         bytes -> {
@@ -117,7 +123,11 @@ final class Base {
       if (catalog.lastCommit(shard.id()) > 0) {
         all =
             all.thenCombine(
-                Background.call(threads, () -> replicas.extract(catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
+                Background.call(
+                    threads,
+                    () ->
+                        replicas.extract(
+                            catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
                 (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
       }
     }
@@ -139,7 +149,8 @@ final class Base {
 
   /** Whether adding a load that has already committed beats building the copy anew. */
   boolean isWorthFetching(List<ShardBatch> batches) {
-    return mayFollow(batches) && LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
+    return mayFollow(batches)
+        && LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
   }
 
   private static long bytesOf(List<Path> files) throws IOException {

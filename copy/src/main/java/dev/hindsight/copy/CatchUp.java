@@ -1,27 +1,28 @@
 package dev.hindsight.copy;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import org.slf4j.Logger;
-import java.util.Map;
-import dev.hindsight.catalog.Catalog;
-import java.io.IOException;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.concurrent.Executor;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import java.util.List;
-import dev.hindsight.commit.protocol.ShardBatch;
+
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
-import java.util.Deque;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Commit;
 import dev.hindsight.storage.Change;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Brings a copy's lagging stores up to its feed, each on a thread of its own. */
 final class CatchUp {
@@ -94,7 +95,8 @@ final class CatchUp {
     Map<Shard, Deque<Commit>> fetched = new HashMap<>();
     for (Shard shard : through.layout().shardsOf(store)) {
       if (start.lastCommit(shard) < 0) {
-        throw new HindsightException(ErrorCode.VERSION_GONE, "a shard was split while the copy was behind");
+        throw new HindsightException(
+            ErrorCode.VERSION_GONE, "a shard was split while the copy was behind");
       }
       fetched.put(shard, new ArrayDeque<>());
     }
@@ -120,7 +122,9 @@ final class CatchUp {
           batches.add(new ShardBatch(each.getKey().id(), each.getValue().removeFirst().batch()));
         }
       }
-      apply(store, new Lag.Known(next, batches.stream().mapToInt(ShardBatch::shard).toArray(), batches));
+      apply(
+          store,
+          new Lag.Known(next, batches.stream().mapToInt(ShardBatch::shard).toArray(), batches));
     }
   }
 
@@ -131,7 +135,8 @@ final class CatchUp {
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.NOT_READY || pull == PULLS) {
           throw current(shard).retired()
-              ? new HindsightException(ErrorCode.VERSION_GONE, "a shard was split while the copy was behind")
+              ? new HindsightException(
+                  ErrorCode.VERSION_GONE, "a shard was split while the copy was behind")
               : failure;
         }
         Fiber.sleepNanos(pull * PULL_PAUSE_NANOS);
@@ -144,7 +149,9 @@ final class CatchUp {
     return copy.heard().layout().shard(shard.id());
   }
 
-  /** In parts, since no query reads what it touches yet. Repeating it after a failure is harmless. */
+  /**
+   * In parts, since no query reads what it touches yet. Repeating it after a failure is harmless.
+   */
   private void apply(int store, Lag.Known commit) {
     Change files = files(store, commit.batches());
     Change quads = copy.quadsOf(store, commit.batches());
@@ -156,19 +163,23 @@ final class CatchUp {
     }
     inParts(quads.inserts(), some -> Change.of(List.of(), List.of(), some));
     copy.loads.applied(commit.batches());
-    copy.reached(store, requireNonNull(copy.position(store)).after(commit.version(), commit.shards()));
+    copy.reached(
+        store, requireNonNull(copy.position(store)).after(commit.version(), commit.shards()));
   }
 
   private Change files(int store, List<ShardBatch> batches) {
     if (!copy.loads.has(batches) && !base.isWorthFetching(batches)) {
-      throw new HindsightException(ErrorCode.VERSION_GONE, "a load is too large to add to the copy");
+      throw new HindsightException(
+          ErrorCode.VERSION_GONE, "a load is too large to add to the copy");
     }
     for (int fetch = 1; ; fetch++) {
       try {
-        return Fiber.await(copy.loads.fetch(copy.heard().layout(), store, batches, copy::checkOpen));
+        return Fiber.await(
+            copy.loads.fetch(copy.heard().layout(), store, batches, copy::checkOpen));
       } catch (HindsightException failure) {
         if (fetch == MOST_FETCHES) {
-          throw new HindsightException(ErrorCode.VERSION_GONE, "a load's files are gone: " + failure.getMessage());
+          throw new HindsightException(
+              ErrorCode.VERSION_GONE, "a load's files are gone: " + failure.getMessage());
         }
       }
     }

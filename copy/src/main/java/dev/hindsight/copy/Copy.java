@@ -1,35 +1,35 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayList;
-import org.slf4j.Logger;
-import dev.hindsight.storage.ShardStore;
-import java.util.Set;
-import dev.hindsight.core.Quad;
-import java.util.Map;
-import dev.hindsight.core.Decoder;
-import java.util.LinkedHashSet;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.query.plan.Coverage;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import dev.hindsight.catalog.Layout;
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.core.ErrorCode;
-import java.util.function.Predicate;
-import java.util.List;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.commit.protocol.ShardBatch;
-import dev.hindsight.catalog.CommitRecord;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Term;
-import org.slf4j.LoggerFactory;
-import dev.hindsight.query.ServingCopy;
-import dev.hindsight.core.HindsightException;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One merged store, and what it is exact for at each recent version.
@@ -38,8 +38,8 @@ import dev.hindsight.storage.Change;
  * every store in scope:   no base --extract or borrow--> lagging <--> current
  * </pre>
  *
- * <p>The store counts versions of its own, since a lagging store's commits are applied late. Queries
- * take no lock. Nothing that blocks is done under this object's.
+ * <p>The store counts versions of its own, since a lagging store's commits are applied late.
+ * Queries take no lock. Nothing that blocks is done under this object's.
  */
 final class Copy {
   private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
@@ -50,7 +50,8 @@ final class Copy {
   /** A longer jump is a rebuilt ledger, whose history may differ from the one that was applied. */
   private static final long LONGEST_JUMP = 100_000_000;
 
-  private record State(long version, ShardStore store, long ownVersion, Coverage coverage) implements ServingCopy.State {
+  private record State(long version, ShardStore store, long ownVersion, Coverage coverage)
+      implements ServingCopy.State {
     @Override
     public @Nullable ShardView open(@Nullable Predicate<Term> graphs) {
       try {
@@ -67,7 +68,8 @@ final class Copy {
 
   private final long stores;
   private final Runnable onLag;
-  private final AtomicReferenceArray<@Nullable State> states = new AtomicReferenceArray<>(VERSIONS_KEPT);
+  private final AtomicReferenceArray<@Nullable State> states =
+      new AtomicReferenceArray<>(VERSIONS_KEPT);
   private final Map<Integer, Lag> lags = new HashMap<>();
   private Catalog heard;
   private Coverage coverage;
@@ -125,7 +127,8 @@ final class Copy {
     }
     for (Store each : to.layout().stores()) {
       if ((stores & each.mask()) != 0
-          && to.layout().shardsOf(each.id()).stream().anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
+          && to.layout().shardsOf(each.id()).stream()
+              .anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
         Lag lag = lagOf(each.id());
         lag.touchesAll = true;
         lag.add(new Lag.Missing(to), to);
@@ -155,7 +158,11 @@ final class Copy {
       boolean missing = touched && batches.isEmpty();
       if (lags.containsKey(id) || missing || (touched && !applyAtOnce(id, batches))) {
         Lag lag = lagOf(id);
-        lag.add(missing ? new Lag.Missing(after) : new Lag.Known(after.version(), record.shards(), batches), after);
+        lag.add(
+            missing
+                ? new Lag.Missing(after)
+                : new Lag.Known(after.version(), record.shards(), batches),
+            after);
         if (touched && lag.touch(record, id)) {
           coverage = Holdings.of(scope, lags);
         }
@@ -183,7 +190,9 @@ final class Copy {
     if (files == null || !open.isPrepared(files)) {
       return false;
     }
-    open.apply(open.appliedVersion() + 1, change.withSegments(files.subtractedSegments(), files.addedSegments()));
+    open.apply(
+        open.appliedVersion() + 1,
+        change.withSegments(files.subtractedSegments(), files.addedSegments()));
     loads.applied(batches);
     return true;
   }
@@ -224,7 +233,9 @@ final class Copy {
   private void publish() {
     ShardStore open = store;
     if (open != null && !ended) {
-      states.set((int) (heard.version() % VERSIONS_KEPT), new State(heard.version(), open, open.appliedVersion(), coverage));
+      states.set(
+          (int) (heard.version() % VERSIONS_KEPT),
+          new State(heard.version(), open, open.appliedVersion(), coverage));
     }
   }
 
@@ -286,7 +297,8 @@ final class Copy {
   synchronized void retryLater(int id) {
     Lag lag = requireNonNull(lags.get(id));
     lag.claimed = false;
-    lag.retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
+    lag.retryAtNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
   }
 
   /** The mask of the stores that lag. */

@@ -1,10 +1,12 @@
 package dev.hindsight.copy;
 
-import java.util.Set;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import java.util.List;
+import java.util.Set;
+
 /**
- * What an operator decides about serving copies. 
+ * What an operator decides about serving copies.
  *
  * @param limitBytes the most that a gateway's copy takes; 0 for no copies
  * @param uncopied the names of stores whose data is never copied out of them
@@ -16,8 +18,10 @@ public record CopySettings(long limitBytes, Set<String> uncopied) {
     return limitBytes > 0 && !uncopied.contains(store.name());
   }
 
-  /** The mask of the stores that may be copied, and of those that do not exist yet. */
+  /** The mask of the stores that may be copied. It has later ones too, if none can be excepted. */
   public long copiedStores(Layout layout) {
-    return ~layout.stores().stream().filter(store -> !mayCopy(store)).mapToLong(Store::mask).sum();
+    List<Store> excepted = layout.stores().stream().filter(store -> !mayCopy(store)).toList();
+    return (excepted.size() >= uncopied.size() ? -1L : layout.allStores())
+        & ~excepted.stream().mapToLong(Store::mask).sum();
   }
 }

@@ -1,30 +1,31 @@
 package dev.hindsight.copy;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import dev.hindsight.replica.Loans;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.wire.Network;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.Loans;
+import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
-import dev.hindsight.storage.ShardViews;
-import dev.hindsight.storage.Checkpoint;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import dev.hindsight.storage.Extract;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.core.Encoder;
-import java.util.concurrent.ExecutorService;
 import java.nio.file.Path;
-import dev.hindsight.catalog.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.Store;
 import java.util.concurrent.atomic.AtomicBoolean;
-import dev.hindsight.core.HindsightException;
+
 /**
  * Writes part of a shard, as of one version, into a segment that a gateway then reads.
  *
@@ -82,7 +83,9 @@ public final class ExtractService implements AutoCloseable {
   /** The job must be random. */
   static byte[] request(long job, Catalog catalog, Shard shard, Scope scope) {
     Encoder out = new Encoder().number(EXTRACT).fixed(job).number(shard.store()).number(shard.id());
-    return scope.encode(out.number(catalog.version()).number(catalog.lastCommit(shard.id()))).toBytes();
+    return scope
+        .encode(out.number(catalog.version()).number(catalog.lastCommit(shard.id())))
+        .toBytes();
   }
 
   private CompletableFuture<byte[]> handle(byte[] request) {
@@ -91,7 +94,8 @@ public final class ExtractService implements AutoCloseable {
       return Background.call(threads, () -> LentFiles.read(loans, in));
     }
     long id = in.fixed();
-    if (!jobs.containsKey(id) && jobs.values().stream().filter(job -> !job.offer.isDone()).count() >= MOST_JOBS) {
+    if (!jobs.containsKey(id)
+        && jobs.values().stream().filter(job -> !job.offer.isDone()).count() >= MOST_JOBS) {
       throw new HindsightException(ErrorCode.OVERLOADED, "that replica is writing many extracts");
     }
     Job job = jobs.computeIfAbsent(id, _ -> begin(in));
@@ -137,7 +141,8 @@ public final class ExtractService implements AutoCloseable {
 
   private void sweepLater() {
     if (!closed && sweeping.compareAndSet(false, true)) {
-      CompletableFuture.delayedExecutor(PATIENCE_NANOS, TimeUnit.NANOSECONDS, threads).execute(this::sweep);
+      CompletableFuture.delayedExecutor(PATIENCE_NANOS, TimeUnit.NANOSECONDS, threads)
+          .execute(this::sweep);
     }
   }
 

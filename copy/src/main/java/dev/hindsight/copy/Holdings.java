@@ -1,10 +1,11 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Coverage;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
-import dev.hindsight.core.Term;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A scope, less what waits to be applied.
  *
@@ -12,7 +13,8 @@ import dev.hindsight.core.Term;
  * @param wholly those of them that lag in every predicate
  * @param byPredicate the others, for each predicate that they lag in
  */
-record Holdings(Scope scope, long behind, long wholly, Map<Term, Long> byPredicate) implements Coverage {
+record Holdings(Scope scope, long behind, long wholly, Map<Term, Long> byPredicate)
+    implements Coverage {
   static Coverage of(Scope scope, Map<Integer, Lag> lags) {
     if (lags.isEmpty()) {
       return scope;
@@ -26,7 +28,9 @@ record Holdings(Scope scope, long behind, long wholly, Map<Term, Long> byPredica
       if (each.getValue().touchesAll) {
         wholly |= store;
       } else {
-        each.getValue().touched.forEach(predicate -> byPredicate.merge(predicate, store, (a, b) -> a | b));
+        each.getValue()
+            .touched
+            .forEach(predicate -> byPredicate.merge(predicate, store, (a, b) -> a | b));
       }
     }
     return new Holdings(scope, behind, wholly, byPredicate);
@@ -34,6 +38,7 @@ record Holdings(Scope scope, long behind, long wholly, Map<Term, Long> byPredica
 
   @Override
   public long stores(@Nullable Term predicate) {
-    return scope.stores(predicate) & ~(predicate == null ? behind : wholly | byPredicate.getOrDefault(predicate, 0L));
+    return scope.stores(predicate)
+        & ~(predicate == null ? behind : wholly | byPredicate.getOrDefault(predicate, 0L));
   }
 }

@@ -1,16 +1,17 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Term;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Deque;
-import static java.util.Objects.requireNonNull;
-import dev.hindsight.core.Term;
-import java.util.List;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.commit.protocol.ShardBatch;
 
 /** What a copy has yet to apply of one store. Its copy's lock guards it. */
 final class Lag {

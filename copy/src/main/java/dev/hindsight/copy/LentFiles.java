@@ -1,16 +1,17 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayList;
-import dev.hindsight.core.Encoder;
-import dev.hindsight.wire.Service;
 import dev.hindsight.commit.protocol.SegmentFile;
-import java.nio.file.Path;
-import dev.hindsight.replica.Loans;
 import dev.hindsight.core.Decoder;
-import java.io.IOException;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Fiber;
-import java.util.List;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Both ends of reading the files that another node has lent. */
 final class LentFiles {
   /** The first number of a request for a chunk, in either service. */
@@ -30,7 +31,12 @@ final class LentFiles {
 
   /** Copies all files of an offer into a folder. It blocks, and the caller checks them. */
   static List<Path> download(
-      Network network, String node, Service service, Loans.Offer offer, Path folder, Runnable checkCancelled)
+      Network network,
+      String node,
+      Service service,
+      Loans.Offer offer,
+      Path folder,
+      Runnable checkCancelled)
       throws IOException {
     List<Path> files = new ArrayList<>();
     for (Loans.Item item : offer.files()) {
@@ -39,7 +45,13 @@ final class LentFiles {
       SegmentFile.download(
           offset -> {
             checkCancelled.run();
-            byte[] request = new Encoder().number(READ).fixed(offer.loan()).number(index).number(offset).toBytes();
+            byte[] request =
+                new Encoder()
+                    .number(READ)
+                    .fixed(offer.loan())
+                    .number(index)
+                    .number(offset)
+                    .toBytes();
             return Fiber.await(network.call(node, service, request, ANSWER_MILLIS));
           },
           item.length(),

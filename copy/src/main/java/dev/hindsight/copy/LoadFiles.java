@@ -1,26 +1,26 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.core.Folders;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.Map;
-import dev.hindsight.commit.protocol.SegmentFile;
-import java.util.UUID;
-import java.util.concurrent.Future;
-import java.io.IOException;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Folders;
+import dev.hindsight.storage.Change;
+import dev.hindsight.storage.Extract;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import dev.hindsight.storage.Extract;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.storage.Change;
-import dev.hindsight.commit.protocol.ShardBatch;
 
 /** The files of bulk loads, fetched for one copy and cut down to its scope. For any thread. */
 final class LoadFiles {
@@ -45,7 +45,10 @@ final class LoadFiles {
   }
 
   static long bytes(List<ShardBatch> batches) {
-    return batches.stream().flatMap(part -> part.batch().files().stream()).mapToLong(SegmentFile::length).sum();
+    return batches.stream()
+        .flatMap(part -> part.batch().files().stream())
+        .mapToLong(SegmentFile::length)
+        .sum();
   }
 
   /** The segments of one store's batches as a change, or null if they are not here yet. */
@@ -55,7 +58,9 @@ final class LoadFiles {
       return Change.NONE;
     }
     Fetch fetch = fetches.get(key);
-    return fetch != null && fetch.files.state() == Future.State.SUCCESS ? fetch.files.resultNow() : null;
+    return fetch != null && fetch.files.state() == Future.State.SUCCESS
+        ? fetch.files.resultNow()
+        : null;
   }
 
   /** Whether they are here or on their way. */
@@ -65,7 +70,8 @@ final class LoadFiles {
   }
 
   /** Their change, fetching them first if need be. */
-  CompletableFuture<Change> fetch(Layout layout, int store, List<ShardBatch> batches, Runnable checkCancelled) {
+  CompletableFuture<Change> fetch(
+      Layout layout, int store, List<ShardBatch> batches, Runnable checkCancelled) {
     SegmentFile key = keyOf(batches);
     if (key == null) {
       return CompletableFuture.completedFuture(Change.NONE);
@@ -79,19 +85,23 @@ final class LoadFiles {
               Path own = folder.resolve("load-" + UUID.randomUUID());
               return new Fetch(
                   own,
-                  Background.call(threads, () -> download(layout, store, batches, own, checkCancelled)),
+                  Background.call(
+                      threads, () -> download(layout, store, batches, own, checkCancelled)),
                   System.nanoTime());
             })
         .files;
   }
 
-  private Change download(Layout layout, int store, List<ShardBatch> batches, Path into, Runnable checkCancelled)
+  private Change download(
+      Layout layout, int store, List<ShardBatch> batches, Path into, Runnable checkCancelled)
       throws IOException {
     Files.createDirectory(into);
     try {
-      Extract wanted = new Extract(predicate -> scope.holds(store, predicate), _ -> true, checkCancelled);
+      Extract wanted =
+          new Extract(predicate -> scope.holds(store, predicate), _ -> true, checkCancelled);
       List<List<Path>> combined = new ArrayList<>();
-      for (Function<Batch, List<SegmentFile>> side : List.<Function<Batch, List<SegmentFile>>>of(Batch::subtracted, Batch::added)) {
+      for (Function<Batch, List<SegmentFile>> side :
+          List.<Function<Batch, List<SegmentFile>>>of(Batch::subtracted, Batch::added)) {
         List<Path> files = new ArrayList<>();
         for (ShardBatch part : batches) {
           for (SegmentFile file : side.apply(part.batch())) {

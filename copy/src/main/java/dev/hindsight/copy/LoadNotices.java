@@ -1,14 +1,15 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.commit.CopyHolders;
-import java.util.concurrent.CompletableFuture;
 import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.wire.Service;
 import dev.hindsight.wire.Network;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.Store;
+import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
 /** Tells gateways of a bulk load before it commits, and waits a while for them to take it in. */
 final class LoadNotices implements CopyHolders {
   static final int EXPECT = 2;
@@ -39,16 +40,23 @@ final class LoadNotices implements CopyHolders {
   @Override
   public CompletableFuture<?> expect(List<ShardBatch> load) {
     byte[] request = new Encoder().number(EXPECT).bytes(ShardBatch.encode(load)).toBytes();
-    long waitMillis = Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + LoadFiles.bytes(load) / BYTES_PER_MILLI);
+    long waitMillis =
+        Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + LoadFiles.bytes(load) / BYTES_PER_MILLI);
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return CompletableFuture.allOf(
-        gateways.stream().map(gateway -> poll(gateway, request, endNanos)).toArray(CompletableFuture[]::new));
+        gateways.stream()
+            .map(gateway -> poll(gateway, request, endNanos))
+            .toArray(CompletableFuture[]::new));
   }
 
   private CompletableFuture<?> poll(String gateway, byte[] request, long endNanos) {
     return network
         .call(gateway, Service.COPY, request, SILENCE_MILLIS)
-        .handle((reply, failure) -> failure == null && reply.length > 0 && System.nanoTime() - endNanos < 0)
-        .thenCompose(again -> again ? poll(gateway, request, endNanos) : CompletableFuture.completedFuture(null));
+        .handle(
+            (reply, failure) ->
+                failure == null && reply.length > 0 && System.nanoTime() - endNanos < 0)
+        .thenCompose(
+            again ->
+                again ? poll(gateway, request, endNanos) : CompletableFuture.completedFuture(null));
   }
 }

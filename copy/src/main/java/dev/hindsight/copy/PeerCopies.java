@@ -1,26 +1,27 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.core.Folders;
-import java.util.ArrayList;
-import dev.hindsight.storage.ShardStore;
-import org.slf4j.Logger;
-import dev.hindsight.replica.Loans;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.Loans;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.wire.Fiber;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import dev.hindsight.core.Encoder;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
-import java.util.stream.Stream;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Lets gateways with the same scope take each other's files, so that only one of them merges.
  *
@@ -61,9 +62,11 @@ final class PeerCopies {
    * Installs another holder's files in a new folder, and gives a position that they have reached.
    * Null if this gateway should build the copy itself. It blocks.
    */
-  @Nullable Position borrow(Scope scope, List<String> holders, Path target, Runnable checkCancelled) throws IOException {
+  @Nullable Position borrow(Scope scope, List<String> holders, Path target, Runnable checkCancelled)
+      throws IOException {
     byte[] request = scope.encode(new Encoder().number(BORROW)).toBytes();
-    List<String> builders = holders.subList(0, Math.clamp(holders.indexOf(network.self()), 0, BUILDERS_ASKED));
+    List<String> builders =
+        holders.subList(0, Math.clamp(holders.indexOf(network.self()), 0, BUILDERS_ASKED));
     List<String> others = new ArrayList<>(holders);
     others.remove(network.self());
     others.removeAll(builders);
@@ -71,15 +74,18 @@ final class PeerCopies {
     for (boolean waiting = true; waiting && System.nanoTime() - start < PATIENCE_NANOS; ) {
       waiting = false;
       Collections.shuffle(others);
-      for (String node : Stream.concat(others.stream().limit(OTHERS_ASKED), builders.stream()).toList()) {
+      for (String node :
+          Stream.concat(others.stream().limit(OTHERS_ASKED), builders.stream()).toList()) {
         checkCancelled.run();
         try {
-          Decoder in = new Decoder(Fiber.await(network.call(node, Service.COPY, request, ANSWER_MILLIS)));
+          Decoder in =
+              new Decoder(Fiber.await(network.call(node, Service.COPY, request, ANSWER_MILLIS)));
           Answer answer = in.oneOf(Answer.values());
           if (answer == Answer.YES) {
             Position position = Position.decode(in);
             Loans.Offer offer = Loans.Offer.decode(in.bytes());
-            LentFiles.download(network, node, Service.COPY, offer, Files.createDirectory(target), checkCancelled);
+            LentFiles.download(
+                network, node, Service.COPY, offer, Files.createDirectory(target), checkCancelled);
             ShardStore.install(target, offer.manifest());
             return position;
           }
@@ -102,10 +108,14 @@ final class PeerCopies {
       return (copy.isStuck() ? Answer.NO : Answer.LATER).encode().toBytes();
     }
     long last = lentNanos.get();
-    if (System.nanoTime() - last < PAUSE_NANOS || !lentNanos.compareAndSet(last, System.nanoTime())) {
+    if (System.nanoTime() - last < PAUSE_NANOS
+        || !lentNanos.compareAndSet(last, System.nanoTime())) {
       return Answer.LATER.encode().toBytes();
     }
-    return position.encode(Answer.YES.encode()).bytes(loans.lend(store.checkpoint(), true).encode()).toBytes();
+    return position
+        .encode(Answer.YES.encode())
+        .bytes(loans.lend(store.checkpoint(), true).encode())
+        .toBytes();
   }
 
   byte[] read(Decoder in) throws IOException {

@@ -1,7 +1,8 @@
 package dev.hindsight.copy;
 
-import java.util.List;
 import dev.hindsight.catalog.Catalog;
+import java.util.List;
+
 /** Decides what a gateway's copy holds. It is asked about once a second, while queries come. */
 public interface Placement {
   /**

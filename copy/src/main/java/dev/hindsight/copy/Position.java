@@ -1,10 +1,11 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.core.Encoder;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Encoder;
 import java.util.Arrays;
+
 /**
  * A point in the order of commits.
  *
@@ -32,7 +33,8 @@ record Position(long version, long[] lastCommits) {
     if (shard.bornVersion() > version) {
       return -1;
     }
-    return Math.max(shard.bornVersion(), shard.id() < lastCommits.length ? lastCommits[shard.id()] : 0);
+    return Math.max(
+        shard.bornVersion(), shard.id() < lastCommits.length ? lastCommits[shard.id()] : 0);
   }
 
   Encoder encode(Encoder out) {

@@ -1,28 +1,29 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayList;
-import dev.hindsight.replica.Loans;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.wire.Network;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.wire.Service;
-import dev.hindsight.commit.protocol.SegmentFile;
-import java.io.IOException;
-import dev.hindsight.catalog.Layout;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.wire.Fiber;
-import java.util.List;
-import dev.hindsight.commit.protocol.ShardBatch;
-import java.util.function.LongConsumer;
-import java.util.concurrent.ThreadLocalRandom;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import java.nio.file.Path;
-import java.util.Collections;
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.SegmentFile;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Commit;
+import dev.hindsight.replica.Loans;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
 
 /** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */
 final class ReplicaClient {
@@ -39,12 +40,19 @@ final class ReplicaClient {
   }
 
   /** Has a replica write what a scope holds of a shard, and copies that into a folder. */
-  List<Path> extract(Catalog catalog, Shard shard, Scope scope, Path folder, LongConsumer checkSize, Runnable checkCancelled)
+  List<Path> extract(
+      Catalog catalog,
+      Shard shard,
+      Scope scope,
+      Path folder,
+      LongConsumer checkSize,
+      Runnable checkCancelled)
       throws IOException {
     return onSome(
         shard,
         node -> {
-          byte[] request = ExtractService.request(ThreadLocalRandom.current().nextLong(), catalog, shard, scope);
+          byte[] request =
+              ExtractService.request(ThreadLocalRandom.current().nextLong(), catalog, shard, scope);
           byte[] reply = {};
           while (reply.length == 0) {
             checkCancelled.run();
@@ -65,10 +73,12 @@ final class ReplicaClient {
         shard,
         node -> {
           long applied = new Decoder(ask(node, shard, new ReplicaRequest.Probe())).number();
-          List<Commit> commits = Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(commit, List.of())));
+          List<Commit> commits =
+              Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(commit, List.of())));
           if (commits.isEmpty()) {
             throw applied > commit
-                ? new HindsightException(ErrorCode.VERSION_GONE, "replicas have forgotten some commits")
+                ? new HindsightException(
+                    ErrorCode.VERSION_GONE, "replicas have forgotten some commits")
                 : new HindsightException(ErrorCode.NOT_READY, node + " has not caught up");
           }
           return commits;
@@ -83,7 +93,10 @@ final class ReplicaClient {
         shard,
         node -> {
           Files.deleteIfExists(target);
-          SegmentFile.download(offset -> ask(node, shard, new ReplicaRequest.ReadSegment(file, offset)), file.length(), target);
+          SegmentFile.download(
+              offset -> ask(node, shard, new ReplicaRequest.ReadSegment(file, offset)),
+              file.length(),
+              target);
           if (!SegmentFile.of(file.load(), file.number(), target).equals(file)) {
             throw new HindsightException(ErrorCode.NOT_READY, "a load's file arrived damaged");
           }
@@ -92,7 +105,8 @@ final class ReplicaClient {
   }
 
   private byte[] ask(String node, Shard shard, ReplicaRequest request) {
-    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));
+    return Fiber.await(
+        network.call(node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));
   }
 
   private <T> T onSome(Shard shard, Attempt<T> attempt) throws IOException {

@@ -1,14 +1,15 @@
 package dev.hindsight.copy;
 
-import java.util.TreeMap;
 import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.core.Encoder;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.Coverage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a copy is meant to hold.
  *
@@ -52,7 +53,9 @@ public record Scope(long wholeStores, Map<Term, Long> predicates) implements Cov
   /** Equal scopes give equal bytes. */
   public Encoder encode(Encoder out) {
     return out.fixed(wholeStores)
-        .list(new TreeMap<>(predicates).entrySet(), (_, held) -> out.term(held.getKey()).fixed(held.getValue()));
+        .list(
+            new TreeMap<>(predicates).entrySet(),
+            (_, held) -> out.term(held.getKey()).fixed(held.getValue()));
   }
 
   public static Scope decode(Decoder in) {

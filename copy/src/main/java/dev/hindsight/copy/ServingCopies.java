@@ -1,34 +1,35 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.commit.CopyHolders;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import dev.hindsight.storage.ShardStore;
-import org.slf4j.Logger;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.wire.Network;
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.wire.Service;
-import java.util.UUID;
-import java.util.concurrent.ScheduledExecutorService;
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
-import dev.hindsight.ledger.CommitListener;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.wire.Fiber;
-import java.util.List;
-import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.commit.protocol.ShardBatch;
-import java.util.concurrent.ExecutorService;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import dev.hindsight.catalog.Store;
-import org.slf4j.LoggerFactory;
-import dev.hindsight.query.ServingCopy;
-import java.util.concurrent.Executors;
 import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.CopyHolders;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's serving copy, and the successor that is built beside it when its scope has changed or
@@ -54,7 +55,13 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
    * @param lagging the mask of the stores for which it is behind
    * @param building the scope of the copy that is being built, if one is
    */
-  public record Status(Scope scope, long bytes, long lagging, @Nullable Scope building, String reason, long builds) {}
+  public record Status(
+      Scope scope,
+      long bytes,
+      long lagging,
+      @Nullable Scope building,
+      String reason,
+      long builds) {}
 
   /** A copy, and what works on it. */
   private record Kept(Copy copy, Base base, CatchUp catchUp) {}
@@ -69,7 +76,8 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private final Sizes sizes = new Sizes();
   private final ExecutorService threads = Background.threads("copy");
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("copies").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("copies").factory());
 
   private volatile @Nullable Kept current;
   private volatile @Nullable Kept next;
@@ -86,7 +94,12 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private long ticks;
 
   private ServingCopies(
-      Network network, LedgerClient ledger, List<String> gateways, CopySettings settings, Placement placement, Path folder) {
+      Network network,
+      LedgerClient ledger,
+      List<String> gateways,
+      CopySettings settings,
+      Placement placement,
+      Path folder) {
     this.ledger = ledger;
     this.settings = settings;
     this.placement = placement;
@@ -103,12 +116,19 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
    * @param folder for it alone; what an earlier run left there is deleted
    */
   public static ServingCopies start(
-      Network network, LedgerClient ledger, List<String> gateways, CopySettings settings, Placement placement, Path folder) {
+      Network network,
+      LedgerClient ledger,
+      List<String> gateways,
+      CopySettings settings,
+      Placement placement,
+      Path folder) {
     Background.delete(folder);
-    ServingCopies copies = new ServingCopies(network, ledger, gateways, settings, placement, folder);
+    ServingCopies copies =
+        new ServingCopies(network, ledger, gateways, settings, placement, folder);
     network.serve(Service.COPY, copies::handle);
     ledger.listen(copies);
-    copies.timer.scheduleWithFixedDelay(copies::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    copies.timer.scheduleWithFixedDelay(
+        copies::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     return copies;
   }
 
@@ -229,13 +249,18 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       if (serving != null) {
         retire(serving);
       }
-    } else if (serving != null && serving.copy.scope.equals(share.scope()) && serving.copy.wear() == null) {
+    } else if (serving != null
+        && serving.copy.scope.equals(share.scope())
+        && serving.copy.wear() == null) {
       restSeconds = System.nanoTime() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
     } else if (System.nanoTime() - restUntilNanos >= 0) {
       // Builds that follow one another, as when each fails, do so ever more slowly.
       restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
       restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
-      String why = serving == null ? share.reason() : requireNonNullElse(serving.copy.wear(), share.reason());
+      String why =
+          serving == null
+              ? share.reason()
+              : requireNonNullElse(serving.copy.wear(), share.reason());
       Kept begun = begin(share.scope());
       threads.execute(() -> build(begun, share.holders(), why));
     }
@@ -244,7 +269,12 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private synchronized Kept begin(Scope scope) {
     Path own = folder.resolve(UUID.randomUUID().toString());
     Copy copy =
-        new Copy(scope, own, new LoadFiles(scope, own, replicas, threads), requireNonNull(heard), () -> timer.execute(this::catchUp));
+        new Copy(
+            scope,
+            own,
+            new LoadFiles(scope, own, replicas, threads),
+            requireNonNull(heard),
+            () -> timer.execute(this::catchUp));
     Base base = new Base(copy, ledger, replicas, new Memory(), threads);
     Kept kept = new Kept(copy, base, new CatchUp(copy, base, replicas, threads));
     next = kept;
@@ -260,7 +290,9 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       Fiber.sleepNanos(current == null ? 0 : HANDOVER_NANOS);
       kept.copy.checkOpen();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
-      LOG.info("No serving copy was built: {}", requireNonNullElse(kept.copy.wear(), failure.toString()));
+      LOG.info(
+          "No serving copy was built: {}",
+          requireNonNullElse(kept.copy.wear(), failure.toString()));
       retire(kept);
       return;
     }
@@ -309,7 +341,9 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     @Override
     public void makeFor(Copy copy, long bytes) {
       Kept serving = current;
-      if (serving != null && serving.copy != copy && serving.copy.bytes() + copy.bytes() + bytes > settings.limitBytes()) {
+      if (serving != null
+          && serving.copy != copy
+          && serving.copy.bytes() + copy.bytes() + bytes > settings.limitBytes()) {
         retire(serving);
       }
     }
@@ -351,8 +385,11 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     for (Kept kept : all()) {
       for (Store store : catalog.layout().stores()) {
         List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
-        if (!own.isEmpty() && (kept.copy.scope.anyStores() & store.mask()) != 0 && kept.base.mayFollow(load)) {
-          CompletableFuture<Change> files = kept.copy.loads.fetch(catalog.layout(), store.id(), own, kept.copy::checkOpen);
+        if (!own.isEmpty()
+            && (kept.copy.scope.anyStores() & store.mask()) != 0
+            && kept.base.mayFollow(load)) {
+          CompletableFuture<Change> files =
+              kept.copy.loads.fetch(catalog.layout(), store.id(), own, kept.copy::checkOpen);
           if (kept == current) {
             waits.add(files.thenAcceptAsync(requireNonNull(kept.copy.store())::prepare, threads));
           }

@@ -1,10 +1,11 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collection;
-import dev.hindsight.core.Term;
-import dev.hindsight.catalog.Catalog;
+
 /** Estimates the memory that a scope takes, from the catalog's counts. For any thread. */
 public final class Sizes {
   /** For a store that has not been extracted yet. It is low, so that a first try is made. */
@@ -21,7 +22,8 @@ public final class Sizes {
 
   public long bytes(Catalog catalog, Scope scope) {
     return catalog.layout().stores().stream()
-        .mapToLong(store -> (long) (triples(catalog, scope, store.id()) * bytesPerTriple(store.id())))
+        .mapToLong(
+            store -> (long) (triples(catalog, scope, store.id()) * bytesPerTriple(store.id())))
         .sum();
   }
 
@@ -37,7 +39,8 @@ public final class Sizes {
   }
 
   private static long triples(Catalog catalog, Scope scope, int store) {
-    Collection<Term> predicates = scope.holds(store, null) ? catalog.summary().predicates() : scope.predicates().keySet();
+    Collection<Term> predicates =
+        scope.holds(store, null) ? catalog.summary().predicates() : scope.predicates().keySet();
     return predicates.stream()
         .filter(predicate -> scope.holds(store, predicate))
         .mapToLong(predicate -> catalog.counts(store, predicate).triples())

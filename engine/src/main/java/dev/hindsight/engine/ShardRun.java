@@ -23,7 +23,6 @@ public abstract class ShardRun extends Run implements Terms {
   public static final int MIN_WARMED = 3;
 
   private static final int PROBE_EFFORT = 8;
-  
 
   private final ShardView view;
   private final @Nullable Footprint footprint;
@@ -39,7 +38,14 @@ public abstract class ShardRun extends Run implements Terms {
 
   /** Starts a run. It notes each pattern that it looks up in the footprint, if there is one. */
   protected ShardRun(
-      ShardView view, Term[] parameters, Dataset dataset, @Nullable Footprint footprint, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+      ShardView view,
+      Term[] parameters,
+      Dataset dataset,
+      @Nullable Footprint footprint,
+      long nowMillis,
+      int items,
+      int batchRows,
+      long memoryLimitBytes) {
     super(parameters, nowMillis, items, batchRows, memoryLimitBytes);
     this.footprint = footprint;
     this.view = view;
@@ -115,8 +121,6 @@ public abstract class ShardRun extends Run implements Terms {
       }
     }
   }
-
-  
 
   /** A cursor that lets other work run, however many rows it must pass over to find a match. */
   final ShardView.Cursor cursor() {

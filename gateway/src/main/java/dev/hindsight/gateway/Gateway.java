@@ -1,10 +1,9 @@
 package dev.hindsight.gateway;
 
-import dev.hindsight.copy.ServingCopies;
-import dev.hindsight.copy.Placement;
-import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
+import dev.hindsight.copy.Placement;
+import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Origins;
@@ -13,6 +12,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.HeadStart;
 import dev.hindsight.gateway.call.RunningCalls;
+import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -80,7 +80,13 @@ public final class Gateway implements AutoCloseable {
     Admission admission = new Admission(network.loops());
     Readiness readiness = new Readiness(network, ledger);
     copies =
-        ServingCopies.start(network, ledger, gateways, settings.copies(), Placement.everything(settings.copies(), gateways), settings.scratch().resolve("copies"));
+        ServingCopies.start(
+            network,
+            ledger,
+            gateways,
+            settings.copies(),
+            Placement.everything(settings.copies(), gateways),
+            settings.scratch().resolve("copies"));
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
@@ -90,7 +96,11 @@ public final class Gateway implements AutoCloseable {
     Backend backend =
         new Backend(
             ledger,
-            results, copies, served, headStart, learner::predictedMicros,
+            results,
+            copies,
+            served,
+            headStart,
+            learner::predictedMicros,
             writer,
             new Tokens(ledger, settings.rootTokenHash()),
             admission,

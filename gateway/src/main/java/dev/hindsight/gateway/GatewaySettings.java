@@ -26,7 +26,8 @@ public record GatewaySettings(
     @Nullable String rootTokenHash,
     @Nullable Tls tls,
     List<String> allowedOrigins,
-    List<String> allowedAddresses, CopySettings copies) {
+    List<String> allowedAddresses,
+    CopySettings copies) {
   /** PEM files for HTTPS: a certificate chain and its PKCS #8 key. */
   public record Tls(Path certificate, Path key) {}
 

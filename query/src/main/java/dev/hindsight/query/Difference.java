@@ -1,6 +1,5 @@
 package dev.hindsight.query;
 
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
@@ -11,6 +10,7 @@ import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
 import dev.hindsight.query.plan.Leaves;
 import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.function.LongConsumer;
 
@@ -51,7 +51,9 @@ final class Difference {
     RemoteOperator scan = remote(pair.repeating(), NOTHING, BOTH);
     RemoteOperator check = remote(pair.covering(), BOTH, NOTHING);
     var unlimited = new QueryRun.Budget(Double.POSITIVE_INFINITY, _ -> 0);
-    try (QueryRun run = new QueryRun(federation, query, ShardView.empty(), 0, unlimited, ResultSink.DISCARD, false)) {
+    try (QueryRun run =
+        new QueryRun(
+            federation, query, ShardView.empty(), 0, unlimited, ResultSink.DISCARD, false)) {
       return scan.run(
           run,
           Batch.unit(SLOTS),

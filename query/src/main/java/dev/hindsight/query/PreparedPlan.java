@@ -1,23 +1,22 @@
 package dev.hindsight.query;
 
-import dev.hindsight.query.plan.Coverage;
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.engine.Operator;
 import dev.hindsight.engine.Operators;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.query.plan.Sources;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the
- * summary of one of its predicates, or what the serving copy covers of it.
+ * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the summary of
+ * one of its predicates, or what the serving copy covers of it.
  */
 public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
@@ -31,7 +30,12 @@ public final class PreparedPlan {
 
   /** What was compiled, and the latest state that it is known to fit. */
   private record Variant(
-      Summary summary, Layout layout, long stores, PlanBuilder.Mode mode, Coverage coverage, Compiled compiled) {}
+      Summary summary,
+      Layout layout,
+      long stores,
+      PlanBuilder.Mode mode,
+      Coverage coverage,
+      Compiled compiled) {}
 
   private final Outline outline;
   private final Choices choices;
@@ -77,21 +81,27 @@ public final class PreparedPlan {
 
   private Compiled refit(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
     // An update must hear of every key that it depends on, so there no pattern rules out another's.
-    Sources sources = new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
+    Sources sources =
+        new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
     List<Variant> others = new ArrayList<>();
     Compiled compiled = null;
     for (Variant variant : variants) {
-      if (variant.stores != stores || variant.mode != mode || !sources.isAsLocalAs(variant.compiled.sources)) {
+      if (variant.stores != stores
+          || variant.mode != mode
+          || !sources.isAsLocalAs(variant.compiled.sources)) {
         others.add(variant);
-      } else if (variant.layout == catalog.layout() && stillFits(variant.summary, catalog.summary())) {
+      } else if (variant.layout == catalog.layout()
+          && stillFits(variant.summary, catalog.summary())) {
         compiled = variant.compiled;
       }
     }
     if (compiled == null) {
-      PlanBuilder.Built built = PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+      PlanBuilder.Built built =
+          PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
       compiled = new Compiled(sources, built, Operators.compile(built.plan()));
     }
-    others.addFirst(new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
+    others.addFirst(
+        new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
     variants = List.copyOf(others.subList(0, Math.min(MAX_VARIANTS, others.size())));
     return compiled;
   }

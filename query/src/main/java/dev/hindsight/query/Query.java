@@ -1,12 +1,12 @@
 package dev.hindsight.query;
 
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.Footprint;
+import dev.hindsight.query.plan.Outline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,9 @@ public record Query(
     boolean baseline,
     boolean cache,
     @Nullable Transaction transaction,
-    @Nullable Footprint footprint, ServingCopy copy, Congestion congestion) {
+    @Nullable Footprint footprint,
+    ServingCopy copy,
+    Congestion congestion) {
   public static final long ALL_STORES = -1L;
 
   public Query(
@@ -53,13 +55,26 @@ public record Query(
         baseline,
         cache,
         transaction,
-        null, ServingCopy.NONE, Congestion.IGNORED);
+        null,
+        ServingCopy.NONE,
+        Congestion.IGNORED);
   }
 
   /** The same query, reading another copy. */
   public Query on(ServingCopy other) {
     return new Query(
-        shape, parameters, dataset, catalog, stores, deadline, baseline, cache, transaction, footprint, other, congestion);
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        footprint,
+        other,
+        congestion);
   }
 
   boolean mayRead(Term graph) {
@@ -84,12 +99,15 @@ public record Query(
         baseline,
         cache,
         transaction,
-        new Footprint(), copy, congestion);
+        new Footprint(),
+        copy,
+        congestion);
   }
 
   /** The same constants on another snapshot, as a trial needs. */
   public Query replay(Catalog snapshot, Deadline newDeadline) {
     return new Query(
-        shape, parameters, dataset, snapshot, stores, newDeadline, baseline, false, null).on(copy);
+            shape, parameters, dataset, snapshot, stores, newDeadline, baseline, false, null)
+        .on(copy);
   }
 }

@@ -1,17 +1,17 @@
 package dev.hindsight.query;
 
-import dev.hindsight.query.plan.Coverage;
-import org.jspecify.annotations.Nullable;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs plans. One engine serves all threads of a gateway. */
 public final class QueryEngine {
@@ -95,14 +95,20 @@ public final class QueryEngine {
             ? PlanBuilder.Mode.FRAGMENTS
             : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
     for (int attempt = 1; ; attempt++) {
-      ServingCopy.State copy = transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
-      PreparedPlan.Compiled compiled = plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
+      ServingCopy.State copy =
+          transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
+      PreparedPlan.Compiled compiled =
+          plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
       ShardView view = open(copy, compiled.built(), query);
       if (view == null) {
         compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
         view = ShardView.empty();
       }
-      try (QueryRun run = new QueryRun(federation, query, view,
+      try (QueryRun run =
+          new QueryRun(
+              federation,
+              query,
+              view,
               plan.outline().items(),
               new QueryRun.Budget(budgetMicros, overrun),
               sink,
@@ -123,7 +129,8 @@ public final class QueryEngine {
   }
 
   /** A graph has one home, so hiding graphs hides stores. */
-  private static @Nullable ShardView open(ServingCopy.State copy, PlanBuilder.Built plan, Query query) {
+  private static @Nullable ShardView open(
+      ServingCopy.State copy, PlanBuilder.Built plan, Query query) {
     if (!plan.readsCopy()) {
       return ShardView.empty();
     }

@@ -1,17 +1,15 @@
 package dev.hindsight.query;
 
-import dev.hindsight.engine.ShardRun;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.TermTable;
 import dev.hindsight.engine.Batch;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.Footprint;
-import dev.hindsight.engine.Run;
+import dev.hindsight.engine.ShardRun;
 import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a query in a gateway: its open calls, and the work done for it. Its terms have the
- * ids of the serving copy, if it reads that, so rows from the copy and from stores join as they are.
+ * ids of the serving copy, if it reads that, so rows from the copy and from stores join as they
+ * are.
  */
 final class QueryRun extends ShardRun implements AutoCloseable {
 
@@ -50,7 +49,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final Query query;
   private final Budget budget;
   private final ResultSink sink;
-  
+
   private final List<ShardCall> calls = new ArrayList<>();
   private double limitMicros;
 
@@ -71,11 +70,17 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   QueryRun(
       Federation federation,
-      Query query, ShardView view, int items,
+      Query query,
+      ShardView view,
+      int items,
       Budget budget,
       ResultSink sink,
       boolean disturbed) {
-    super(view, query.parameters(), query.dataset(), query.footprint(),
+    super(
+        view,
+        query.parameters(),
+        query.dataset(),
+        query.footprint(),
         System.currentTimeMillis(),
         items,
         federation.limits().batchRows(),
@@ -125,8 +130,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Nullable Footprint footprint() {
     return query.footprint();
   }
-
-  
 
   @Override
   protected Deadline deadline() {
@@ -226,7 +229,14 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   private Work work() {
-    return new Work(requests, rounds, keys, probes() + remoteProbes, entries() + remoteEntries, cells, rowsPassed() + remoteRows);
+    return new Work(
+        requests,
+        rounds,
+        keys,
+        probes() + remoteProbes,
+        entries() + remoteEntries,
+        cells,
+        rowsPassed() + remoteRows);
   }
 
   private RunStats stats(boolean finished) {

@@ -11,7 +11,6 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.TupleSet;
@@ -103,7 +102,7 @@ final class Router {
             ? place(run, pattern.predicate(), keys)
             : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
-    
+
     long[] subjectHashes = subjects.hashes(run, first, keys.size());
     long[] objectHashes = objects.hashes(run, first, keys.size());
     long[] masks = new long[keys.size() - first];

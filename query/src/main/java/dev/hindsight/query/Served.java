@@ -1,6 +1,7 @@
 package dev.hindsight.query;
 
 import java.util.Locale;
+
 /** Where an answer came from. */
 public enum Served {
   /** The result cache. */

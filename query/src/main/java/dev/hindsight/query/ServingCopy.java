@@ -1,11 +1,12 @@
 package dev.hindsight.query;
 
-import dev.hindsight.core.Term;
-import java.util.function.Predicate;
-import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.catalog.Catalog;
-import org.jspecify.annotations.Nullable;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.ShardView;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** A gateway's own merged copy of some of the stores' data. */
 public interface ServingCopy {
   ServingCopy NONE = _ -> State.NONE;
@@ -28,8 +29,8 @@ public interface ServingCopy {
     Coverage coverage();
 
     /**
-     * Its rows in some graphs, or in all. They are exact only where {@link #coverage} says so.
-     * Null if the copy has moved on or failed meanwhile.
+     * Its rows in some graphs, or in all. They are exact only where {@link #coverage} says so. Null
+     * if the copy has moved on or failed meanwhile.
      */
     @Nullable ShardView open(@Nullable Predicate<Term> graphs);
   }

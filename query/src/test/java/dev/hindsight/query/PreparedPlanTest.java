@@ -85,7 +85,9 @@ class PreparedPlanTest {
   }
 
   private static Operator operator(TestFederation stores, PreparedPlan plan) {
-    return plan.compiled(stores.catalog(), Query.ALL_STORES, PlanBuilder.Mode.FRAGMENTS, Coverage.NONE).operator();
+    return plan.compiled(
+            stores.catalog(), Query.ALL_STORES, PlanBuilder.Mode.FRAGMENTS, Coverage.NONE)
+        .operator();
   }
 
   private static PreparedPlan plan(TestFederation stores, String text) {

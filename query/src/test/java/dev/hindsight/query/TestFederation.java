@@ -1,9 +1,5 @@
 package dev.hindsight.query;
 
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.query.plan.Coverage;
-import java.util.function.Predicate;
-import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -19,13 +15,16 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.storage.Change;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Loops;
@@ -44,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,7 +141,9 @@ public final class TestFederation implements Network, AutoCloseable {
                     catalog.version(),
                     Change.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
     List<Quad> all = List.copyOf(quads);
-    merged.apply(catalog.version(), Change.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
+    merged.apply(
+        catalog.version(),
+        Change.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
     listeners.forEach(listener -> listener.accept(record, catalog));
   }
 
@@ -205,7 +207,8 @@ public final class TestFederation implements Network, AutoCloseable {
           long draw = (predicate == null ? 1 : predicate.hash()) * salt;
           return draw < 0 ? -1L : draw >>> 40;
         };
-    return select(query(parsed, stores).on(copy(random.nextBoolean() ? Coverage.ALL : partial)), random);
+    return select(
+        query(parsed, stores).on(copy(random.nextBoolean() ? Coverage.ALL : partial)), random);
   }
 
   public List<List<Term>> select(Query query, RandomGenerator random) {
@@ -225,7 +228,11 @@ public final class TestFederation implements Network, AutoCloseable {
     while (true) {
       Choices choices =
           random.nextInt(4) == 0
-              ? Planner.choose(outline, catalog, query.isLocal(outline) ? ShapeClass.ON_COPY : 0, Estimates.CATALOG)
+              ? Planner.choose(
+                  outline,
+                  catalog,
+                  query.isLocal(outline) ? ShapeClass.ON_COPY : 0,
+                  Estimates.CATALOG)
               : Planner.random(outline, catalog, random);
       if (run(
               engine,
@@ -249,7 +256,8 @@ public final class TestFederation implements Network, AutoCloseable {
         parsed.shape(),
         parsed.parameters(),
         parsed.dataset(),
-        catalog, stores,
+        catalog,
+        stores,
         Deadline.afterMillis(120_000),
         false,
         false,

@@ -1,11 +1,11 @@
 package dev.hindsight.replica;
 
-import java.util.List;
 import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.List;
 
 /** A committed batch and its place in its shard's order. */
 public record Commit(Link link, Batch batch) {

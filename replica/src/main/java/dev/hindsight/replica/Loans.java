@@ -93,8 +93,7 @@ public final class Loans implements AutoCloseable {
     if (loan == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "that checkpoint is no longer pinned");
     }
-    return SegmentFile.readChunk(
-        loan.checkpoint().files().get(file), offset, mostBytes);
+    return SegmentFile.readChunk(loan.checkpoint().files().get(file), offset, mostBytes);
   }
 
   /** Ends the loans that have gone unused, and says whether any is left. */

@@ -3,15 +3,12 @@ package dev.hindsight.replica;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.LongFunction;
 
 /** Blocking requests to other replicas, for moving files. */

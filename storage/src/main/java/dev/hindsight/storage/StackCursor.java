@@ -181,7 +181,6 @@ final class StackCursor implements ShardView.Cursor {
   /** Whether a layer's rows in a graph are wanted, and not cleared. */
   private boolean counts(int level, int graph) {
     return (graphs == null || Arrays.binarySearch(graphs, graph) >= 0)
-    
         && (readable == null || readable.test(graph))
         && !stack.clears(level + 1, active.length, graph);
   }

@@ -45,7 +45,8 @@ final class SettingsOptions {
       names = "--copy-memory",
       paramLabel = "SIZE",
       converter = ByteSize.class,
-      description = "The most that a gateway's serving copy takes, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
+      description =
+          "The most that a gateway's serving copy takes, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
   @Nullable Long copyMemory;
 
   @Option(

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param graphBase comes before a path such as {@code /data/drugs/1} in the name of its graph
  * @param loops event loops for each process of a role, where the default does not suit
  * @param javaOptions extra options for the processes that {@code cluster up} starts
- * @param copyMemory the bytes that a gateway's serving copy may take; null for what its machine can spare
+ * @param copyMemory the bytes that a gateway's serving copy may take; null for what its machine can
+ *     spare
  * @param noCopy the stores whose data is never copied out of them
  */
 public record Settings(
@@ -21,7 +22,9 @@ public record Settings(
     List<String> allowedAddresses,
     @Nullable String graphBase,
     Map<Role, Integer> loops,
-    Map<Role, List<String>> javaOptions, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long copyMemory, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> noCopy) {
+    Map<Role, List<String>> javaOptions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long copyMemory,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> noCopy) {
   public static final Settings DEFAULT =
       new Settings(List.of(), List.of(), null, Map.of(), Map.of(), null, List.of());
 
@@ -36,6 +39,7 @@ public record Settings(
   }
 
   Settings withGraphBase(String base) {
-    return new Settings(allowedOrigins, allowedAddresses, base, loops, javaOptions, copyMemory, noCopy);
+    return new Settings(
+        allowedOrigins, allowedAddresses, base, loops, javaOptions, copyMemory, noCopy);
   }
 }

@@ -1,17 +1,14 @@
 package dev.hindsight.cli.node;
 
-import java.util.Objects;
-import dev.hindsight.copy.ExtractService;
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
-import dev.hindsight.copy.CopySettings;
-import java.util.Set;
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.deploy.Host;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.ExtractService;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -28,6 +25,7 @@ import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +33,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
@@ -206,7 +206,9 @@ public final class Node {
             config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
             config.settings().allowedOrigins(),
             config.settings().allowedAddresses(),
-            new CopySettings(Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes), Set.copyOf(config.settings().noCopy())));
+            new CopySettings(
+                Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes),
+                Set.copyOf(config.settings().noCopy())));
     keep(
         Gateway.start(
             settings,
@@ -225,8 +227,12 @@ public final class Node {
 
   /** This gateway's part of what its machine can spare for serving copies. */
   private long spareBytes() {
-    long total = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    long here = config.nodesWith(Role.GATEWAY).stream().filter(node -> node.httpAddress().host().equals(self.httpAddress().host())).count();
+    long total =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long here =
+        config.nodesWith(Role.GATEWAY).stream()
+            .filter(node -> node.httpAddress().host().equals(self.httpAddress().host()))
+            .count();
     return (long) (total * (config.tls() ? COPY_SHARE : LOCAL_COPY_SHARE) / here);
   }
 

@@ -1,18 +1,18 @@
 package dev.hindsight.commit.protocol;
 
-import dev.hindsight.core.Folders;
-import java.nio.file.StandardOpenOption;
-import java.util.function.LongFunction;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -58,7 +58,8 @@ public record SegmentFile(long load, int number, long length, long checksum) {
   }
 
   /** Fills a new file with the chunk that is given for each offset. The caller checks it. */
-  public static void download(LongFunction<byte[]> chunkAt, long length, Path target) throws IOException {
+  public static void download(LongFunction<byte[]> chunkAt, long length, Path target)
+      throws IOException {
     try (FileChannel channel =
         FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       for (long offset = 0; offset < length; ) {

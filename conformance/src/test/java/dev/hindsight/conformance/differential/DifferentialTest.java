@@ -1,10 +1,10 @@
 package dev.hindsight.conformance.differential;
 
-import dev.hindsight.query.Query;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -168,10 +168,20 @@ class DifferentialTest {
       return;
     }
     long readable = plans.nextLong();
-    String allowed = outcome(() -> federation.select(federation.query(parsed, readable), plans), query);
+    String allowed =
+        outcome(() -> federation.select(federation.query(parsed, readable), plans), query);
     String shown = outcome(() -> federation.selectOnCopy(parsed, readable, plans), query);
     if (!shown.equals(allowed)) {
-      failures.add(where + " in stores " + Long.toBinaryString(readable & 15) + "\nexpected " + allowed + "\nbut a copy gave " + shown + "\n" + world);
+      failures.add(
+          where
+              + " in stores "
+              + Long.toBinaryString(readable & 15)
+              + "\nexpected "
+              + allowed
+              + "\nbut a copy gave "
+              + shown
+              + "\n"
+              + world);
       return;
     }
     if (!world.isPlain()) {

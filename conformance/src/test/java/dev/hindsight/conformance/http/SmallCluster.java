@@ -1,12 +1,11 @@
 package dev.hindsight.conformance.http;
 
-import java.util.Set;
-import dev.hindsight.copy.ExtractService;
-import dev.hindsight.copy.CopySettings;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.ExtractService;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
@@ -78,7 +78,15 @@ final class SmallCluster implements AutoCloseable {
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
     GatewaySettings settings =
         new GatewaySettings(
-            "127.0.0.1", 0, folder.resolve(name), GRAPH_BASE, hash, null, origins, addresses, new CopySettings(64 << 20, Set.of()));
+            "127.0.0.1",
+            0,
+            folder.resolve(name),
+            GRAPH_BASE,
+            hash,
+            null,
+            origins,
+            addresses,
+            new CopySettings(64 << 20, Set.of()));
     Gateway gateway =
         keep(
             Gateway.start(

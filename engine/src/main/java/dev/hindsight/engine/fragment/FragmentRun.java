@@ -57,7 +57,15 @@ final class FragmentRun extends ShardRun {
       @Nullable Footprint footprint,
       Cursors cursors,
       Demand first) {
-    super(view, parameters, dataset, footprint, nowMillis, fragment.items().length, BATCH_ROWS, MEMORY_LIMIT_BYTES);
+    super(
+        view,
+        parameters,
+        dataset,
+        footprint,
+        nowMillis,
+        fragment.items().length,
+        BATCH_ROWS,
+        MEMORY_LIMIT_BYTES);
     this.fragment = fragment;
     this.deadline = deadline;
     this.footprint = footprint;

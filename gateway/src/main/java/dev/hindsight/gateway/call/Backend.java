@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.query.ServingCopy;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.access.Tokens;
@@ -9,6 +8,7 @@ import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ServingCopy;
 import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
 
@@ -20,7 +20,9 @@ import java.util.function.ToDoubleFunction;
  */
 public record Backend(
     LedgerClient ledger,
-    QueryRunner runner, ServingCopy copy, ServedCounts served,
+    QueryRunner runner,
+    ServingCopy copy,
+    ServedCounts served,
     HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,
     Writer writer,

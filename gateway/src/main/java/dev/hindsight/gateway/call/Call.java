@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.query.ServingCopy;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -17,6 +16,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -308,7 +308,9 @@ public final class Call implements AutoCloseable {
         !parameters().chooses("cache", "on", "off") && transaction == null,
         transaction,
         null,
-        parameters().chooses("copies", "on", "off") || transaction != null ? ServingCopy.NONE : backend.copy(),
+        parameters().chooses("copies", "on", "off") || transaction != null
+            ? ServingCopy.NONE
+            : backend.copy(),
         this::awaitStore);
   }
 

@@ -1,14 +1,16 @@
 package dev.hindsight.gateway.call;
 
-import java.util.stream.Stream;
 import dev.hindsight.query.Served;
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** How many answers came from where. For any thread. */
 public final class ServedCounts {
-  private final List<LongAdder> counts = Stream.of(Served.values()).map(_ -> new LongAdder()).toList();
+  private final List<LongAdder> counts =
+      Stream.of(Served.values()).map(_ -> new LongAdder()).toList();
 
   public void add(Served by) {
     counts.get(by.ordinal()).increment();
@@ -21,6 +23,8 @@ public final class ServedCounts {
   /** By their names in the Prometheus text format. */
   public Map<String, Number> metrics() {
     return Stream.of(Served.values())
-        .collect(Collectors.toMap(by -> "hindsight_answers_total{served=\"" + by.label() + "\"}", this::count));
+        .collect(
+            Collectors.toMap(
+                by -> "hindsight_answers_total{served=\"" + by.label() + "\"}", this::count));
   }
 }

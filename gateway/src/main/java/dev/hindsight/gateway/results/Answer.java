@@ -1,10 +1,10 @@
 package dev.hindsight.gateway.results;
 
-import dev.hindsight.query.Served;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
@@ -29,7 +29,8 @@ public abstract sealed class Answer implements ResultSink
           .toList();
 
   private static final AsciiString SERVED = AsciiString.cached("Hindsight-Served");
-  private static final List<AsciiString> SERVERS = Stream.of(Served.values()).map(by -> AsciiString.cached(by.label())).toList();
+  private static final List<AsciiString> SERVERS =
+      Stream.of(Served.values()).map(by -> AsciiString.cached(by.label())).toList();
 
   private final Exchange exchange;
   private final Format format;

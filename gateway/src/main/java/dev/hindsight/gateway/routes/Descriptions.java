@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.query.Served;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -17,6 +16,7 @@ import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
 import dev.hindsight.sparql.ParsedQuery;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.query.ServingCopy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +18,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultCache;
+import dev.hindsight.query.ServingCopy;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
@@ -66,7 +66,10 @@ class CallTest {
     backend =
         new Backend(
             ledger,
-            runner, ServingCopy.NONE, new ServedCounts(), new HeadStart(new ResultCache(runner), false),
+            runner,
+            ServingCopy.NONE,
+            new ServedCounts(),
+            new HeadStart(new ResultCache(runner), false),
             _ -> predictedMicros,
             new Writer(networks.start("gateway"), ledger, scratch),
             new Tokens(ledger, null),

@@ -47,7 +47,8 @@ final class CostModel {
     Slots keys = Planner.keys(item, method, flow.possible());
     double keyCount = flow.distinct(keys);
     boolean local = !joins && sources.isLocal(item.id());
-    double sharing = joins ? plan.sharing() : local ? 1 : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
+    double sharing =
+        joins ? plan.sharing() : local ? 1 : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
     double micros = joins ? plan.settledMicros() : plan.micros();
 
     Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature(item, flow));

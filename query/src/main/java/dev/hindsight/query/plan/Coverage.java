@@ -2,6 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.core.Term;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a serving copy is known to hold in full at one version. Immutable, and the same object for
  * as long as it says the same.

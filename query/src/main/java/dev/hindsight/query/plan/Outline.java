@@ -1,17 +1,17 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.catalog.Catalog;
-import java.util.stream.Stream;
-import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.Summary;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.Evaluator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outline {
   private static final int MAX_LOCALITIES = 8;
 
-  private record Locality(Summary summary, Layout layout, long stores, Coverage coverage, boolean local) {}
+  private record Locality(
+      Summary summary, Layout layout, long stores, Coverage coverage, boolean local) {}
 
   private final Shape shape;
   private final Block root;
@@ -112,7 +113,8 @@ public final class Outline {
     boolean local = new Sources(this, catalog, stores, true, coverage).isAllLocal();
     localities =
         Stream.concat(
-                Stream.of(new Locality(catalog.summary(), catalog.layout(), stores, coverage, local)),
+                Stream.of(
+                    new Locality(catalog.summary(), catalog.layout(), stores, coverage, local)),
                 known.stream().filter(each -> each.stores != stores))
             .limit(MAX_LOCALITIES)
             .toList();

@@ -126,7 +126,9 @@ public final class PlanBuilder {
               plan,
               part.moves().size() == 1 ? counter(item) : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
-              shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id()) ? Part.anchor(block, parts, at) : at);
+              shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
+                  ? Part.anchor(block, parts, at)
+                  : at);
       live = live.plus(mentioned);
     }
     return new Plan.Sequence(List.of(stages));

@@ -41,7 +41,13 @@ public final class Planner {
 
   private Planner(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
-    Sources sources = new Sources(outline, catalog, -1L, true, ShapeClass.isOnCopy(shapeClass) ? Coverage.ALL : Coverage.NONE);
+    Sources sources =
+        new Sources(
+            outline,
+            catalog,
+            -1L,
+            true,
+            ShapeClass.isOnCopy(shapeClass) ? Coverage.ALL : Coverage.NONE);
     model =
         new CostModel(
             sources,

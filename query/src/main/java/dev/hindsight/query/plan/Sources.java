@@ -1,12 +1,12 @@
 package dev.hindsight.query.plan;
 
-import java.util.BitSet;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -38,7 +38,8 @@ public final class Sources {
   }
 
   /** The same beside a serving copy. */
-  public Sources(Outline outline, Catalog catalog, long allowed, boolean acrossPatterns, Coverage coverage) {
+  public Sources(
+      Outline outline, Catalog catalog, long allowed, boolean acrossPatterns, Coverage coverage) {
     this.coverage = coverage;
     root = outline.root();
     this.catalog = catalog;
@@ -64,7 +65,8 @@ public final class Sources {
 
   /** Whether the same items are local in both, which are of one outline. */
   public boolean isAsLocalAs(Sources other) {
-    return (coverage == Coverage.NONE) == (other.coverage == Coverage.NONE) && fetched.equals(other.fetched);
+    return (coverage == Coverage.NONE) == (other.coverage == Coverage.NONE)
+        && fetched.equals(other.fetched);
   }
 
   /** Whether a store that may not be read could have matches of a pattern. */

@@ -1,0 +1,194 @@
+package dev.hindsight.copy;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.commit.Writer;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Network;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A ledger, stores a and b on a node each, and gateways' copies, in the test's process. */
+final class CopyCluster implements AutoCloseable {
+  static final CopySettings SETTINGS = new CopySettings(64 << 20, Set.of());
+  static final List<String> GATEWAYS = List.of("first", "second");
+
+  private static final List<String> HUB = List.of("hub");
+
+  /** One gateway's parts. While it is deaf, its copies hear of no change. */
+  final class Holder {
+    final LedgerClient ledger;
+    final ServingCopies copies;
+    final Writer writer;
+    private boolean deaf;
+
+    private Holder(String name, CopySettings settings, Placement placement) {
+      Network network = networks.start(name);
+      ledger = keep(LedgerClient.connect(network, HUB));
+      LedgerClient muffled =
+          (LedgerClient)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {LedgerClient.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("listen") ? null : method.invoke(ledger, arguments));
+      copies =
+          keep(
+              ServingCopies.start(
+                  network, muffled, GATEWAYS, settings, placement, folder.resolve(name)));
+      ledger.listen(
+          new CommitListener() {
+            @Override
+            public void changed(dev.hindsight.catalog.Change change, Catalog after) {
+              if (!deaf) {
+                copies.changed(change, after);
+              }
+            }
+
+            @Override
+            public void jumped(Catalog to) {
+              copies.jumped(to);
+            }
+          });
+      writer = keep(new Writer(network, ledger, copies.holders(), folder.resolve(name + "-loads")));
+    }
+
+    /** Runs some steps whose commits it learns of only by a jump. */
+    void missing(Runnable steps) {
+      snapshot();
+      deaf = true;
+      steps.run();
+      Catalog after = snapshot();
+      deaf = false;
+      copies.jumped(after);
+    }
+
+    Catalog snapshot() {
+      return ledger.snapshot().join();
+    }
+
+    /** Polls, until the test's own timeout, for a state that covers a predicate in some stores. */
+    ServingCopy.State awaitCovered(Term predicate, long stores) {
+      while (true) {
+        ServingCopy.State state = copies.at(snapshot());
+        if ((state.coverage().stores(predicate) & stores) == stores) {
+          return state;
+        }
+        assertFalse(Thread.currentThread().isInterrupted());
+        Fiber.sleepNanos(5_000_000);
+      }
+    }
+  }
+
+  private final LocalNetworks networks = new LocalNetworks();
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Set<String> refusing = ConcurrentHashMap.newKeySet();
+  private final Path folder;
+
+  CopyCluster(Path folder) {
+    this.folder = folder;
+    Layout layout =
+        Layout.EMPTY
+            .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
+            .with(new LayoutChange.AddStore("b", List.of(List.of("b"))));
+    keep(LedgerServer.start(folder.resolve("ledger"), HUB, networks.start("hub"), layout))
+        .ready()
+        .join();
+    for (String store : List.of("a", "b")) {
+      Network network = networks.start(store);
+      ReplicaServer replica =
+          keep(
+              ReplicaServer.start(
+                  folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
+      ShardViews views =
+          (shard, version, last) ->
+              refusing.contains(store)
+                  ? CompletableFuture.failedFuture(
+                      new HindsightException(ErrorCode.NOT_READY, "down"))
+                  : replica.open(shard, version, last);
+      keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
+    }
+  }
+
+  /** The stores that give no extracts from now on. */
+  void refuseExtracts(String... stores) {
+    refusing.clear();
+    refusing.addAll(List.of(stores));
+  }
+
+  Holder holder(String name, CopySettings settings) {
+    return new Holder(name, settings, Placement.everything(settings, GATEWAYS));
+  }
+
+  Holder holder(String name, Scope scope) {
+    return new Holder(
+        name,
+        SETTINGS,
+        (_, _) -> new Placement.Assignment(scope, List.of(name), "the test says so"));
+  }
+
+  /** The quads of a predicate that a state shows. */
+  static Set<Quad> quads(ServingCopy.State state, Term predicate) {
+    Set<Quad> quads = new HashSet<>();
+    try (ShardView view = state.open(null)) {
+      int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
+      ShardView.Cursor cursor = view.cursor();
+      cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);
+      int[][] row = new int[3][1];
+      while (id != ShardView.ANY && cursor.next(row[0], null, row[1], row[2], 0, 1) == 1) {
+        assertTrue(
+            quads.add(
+                new Quad(
+                    term(view, row[0][0]),
+                    predicate,
+                    term(view, row[1][0]),
+                    term(view, row[2][0]))));
+      }
+    }
+    return quads;
+  }
+
+  private static Term term(ShardView view, int id) {
+    Slice slice = new Slice();
+    view.read(id, slice);
+    return slice.toTerm();
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable part : parts) {
+      part.close();
+    }
+    networks.close();
+  }
+}

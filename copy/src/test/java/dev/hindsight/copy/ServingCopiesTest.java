@@ -1,0 +1,210 @@
+package dev.hindsight.copy;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.commit.Write;
+import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.query.ServingCopy;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
+@Timeout(180)
+class ServingCopiesTest {
+  private static final List<Term> PREDICATES =
+      List.of(Term.iri("urn:p"), Term.iri("urn:q"), Term.iri("urn:r"));
+  private static final List<Term> GRAPHS =
+      List.of(Term.iri("urn:store:a"), Term.iri("urn:store:b"), Term.iri("urn:other"));
+  private static final Term P = PREDICATES.getFirst();
+  private static final long A = 1;
+  private static final long B = 2;
+
+  /** Past what a record carries, and past what travels without files. */
+  private static final int PULLED = 6_000;
+
+  private static final int LOADED = 10_500;
+
+  private final CopyCluster cluster;
+  private final Set<Quad> model = new HashSet<>();
+  private final Random random = new Random(Long.getLong("seed", 1));
+
+  ServingCopiesTest(@TempDir Path folder) {
+    cluster = new CopyCluster(folder);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void wholeAndPartialCopiesAreExactThroughEveryKindOfChange() {
+    CopyCluster.Holder whole = cluster.holder("first", CopyCluster.SETTINGS);
+    CopyCluster.Holder partial =
+        cluster.holder("second", new Scope(0, Map.of(P, A | B, PREDICATES.get(1), B)));
+    write(whole, List.of(), List.of(), draw(LOADED));
+    for (int step = 0; step < Integer.getInteger("steps", 60); step++) {
+      if (step % 20 == 15) {
+        partial.missing(() -> IntStream.range(0, 4).forEach(_ -> change(whole)));
+      } else if (step == 30) {
+        whole.ledger.amend(new LayoutChange.SplitShard(2)).join();
+      } else if (step == 40) {
+        partial.missing(
+            () -> {
+              write(whole, List.of(), List.of(), draw(20));
+              whole.ledger.amend(new LayoutChange.SplitShard(0)).join();
+            });
+      } else {
+        change(whole);
+      }
+      for (CopyCluster.Holder holder : List.of(whole, partial)) {
+        assertExact(holder.copies.at(holder.snapshot()));
+        if (step % 5 == 0) {
+          assertExact(holder.awaitCovered(P, A | B));
+        }
+      }
+    }
+    assertEquals(0, partial.awaitCovered(P, A | B).coverage().stores(PREDICATES.getLast()));
+  }
+
+  @Test
+  void smallWritesAndLoadsAreCoveredAtTheirOwnVersions() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(50));
+    holder.awaitCovered(P, A | B);
+    Catalog before = holder.snapshot();
+    Set<Quad> earlier = held(P, A | B);
+
+    for (int size : new int[] {3, LOADED, 3}) {
+      write(holder, List.of(), List.of(), draw(size));
+      ServingCopy.State state = holder.copies.at(holder.snapshot());
+
+      assertEquals(A | B, state.coverage().stores(P) & (A | B));
+      assertExact(state);
+    }
+    assertEquals(earlier, CopyCluster.quads(holder.copies.at(before), P));
+    assertEquals(1, holder.copies.status().builds());
+  }
+
+  @Test
+  void aSecondHolderTakesTheFirstOnesFiles() {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), draw(LOADED));
+    first.awaitCovered(P, A | B);
+    change(first);
+    first.awaitCovered(P, A | B);
+    cluster.refuseExtracts("a", "b");
+
+    assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aStoreThatGivesNoExtractIsUncoveredAloneAndUntilItDoes() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(200));
+    cluster.refuseExtracts("a");
+
+    assertEquals(0, holder.awaitCovered(P, B).coverage().stores(P) & A);
+    write(holder, List.of(), draw(200), draw(200));
+    assertExact(holder.awaitCovered(P, B));
+    cluster.refuseExtracts();
+    assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aStoreThatMayNotBeCopiedIsNeitherHeldNorSentThroughTheLedger() {
+    CopyCluster.Holder holder = cluster.holder("first", new CopySettings(64 << 20, Set.of("a")));
+    write(holder, List.of(), List.of(), draw(200));
+    holder.awaitCovered(P, B);
+    List<Integer> carried = new CopyOnWriteArrayList<>();
+    holder.ledger.listen(
+        new CommitListener() {
+          @Override
+          public void changed(dev.hindsight.catalog.Change change, Catalog after) {
+            if (change instanceof CommitRecord record) {
+              ShardBatch.decode(record.carried())
+                  .forEach(part -> carried.add(after.layout().shard(part.shard()).store()));
+            }
+          }
+
+          @Override
+          public void jumped(Catalog to) {}
+        });
+    write(holder, List.of(), List.of(), draw(50));
+    ServingCopy.State state = holder.awaitCovered(P, B);
+
+    assertEquals(List.of(1), carried);
+    assertEquals(0, state.coverage().stores(P) & A);
+    assertEquals(held(P, B), CopyCluster.quads(state, P));
+  }
+
+  private void change(CopyCluster.Holder through) {
+    int size = new int[] {1, 3, 3, 10, 40, 40, PULLED, LOADED}[random.nextInt(8)];
+    int deleted = random.nextInt(size + 1);
+    write(
+        through,
+        random.nextInt(8) == 0 ? List.of(GRAPHS.get(random.nextInt(GRAPHS.size()))) : List.of(),
+        draw(deleted),
+        draw(size - deleted));
+  }
+
+  private void write(
+      CopyCluster.Holder through, List<Term> cleared, List<Quad> deletes, List<Quad> inserts) {
+    through.writer.write(Write.of(cleared, deletes, inserts)).join();
+    model.removeIf(quad -> cleared.contains(quad.graph()));
+    deletes.forEach(model::remove);
+    model.addAll(inserts);
+  }
+
+  /** From few enough terms that deletes hit, and that stores hold the same triples. */
+  private List<Quad> draw(int count) {
+    return Stream.generate(
+            () ->
+                new Quad(
+                    Term.iri("urn:a-subject-with-a-long-name:" + random.nextInt(2_000)),
+                    PREDICATES.get(random.nextInt(PREDICATES.size())),
+                    Term.integer(random.nextInt(2)),
+                    GRAPHS.get(random.nextInt(GRAPHS.size()))))
+        .limit(count)
+        .toList();
+  }
+
+  private static long storeOf(Quad quad) {
+    return quad.graph().equals(GRAPHS.get(1)) ? B : A;
+  }
+
+  private Set<Quad> held(Term predicate, long stores) {
+    return model.stream()
+        .filter(quad -> quad.predicate().equals(predicate) && (storeOf(quad) & stores) != 0)
+        .collect(Collectors.toSet());
+  }
+
+  private void assertExact(ServingCopy.State state) {
+    for (Term predicate : PREDICATES) {
+      long covered = state.coverage().stores(predicate) & (A | B);
+      if (covered != 0) {
+        Set<Quad> shown = CopyCluster.quads(state, predicate);
+        shown.removeIf(quad -> (storeOf(quad) & covered) == 0);
+        assertEquals(held(predicate, covered), shown);
+      }
+    }
+  }
+}
