@@ -42,7 +42,6 @@ class DecidingTest {
   private Selector selector;
   private Guard guard;
   private Explorer explorer;
-  private Intake intake;
   private Query query;
   private Cell cell;
   private PreparedPlan cheap;
@@ -69,7 +68,6 @@ class DecidingTest {
     guard =
         new Guard(new Peers(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
     explorer = new Explorer(laboratory, selector, guard);
-    intake = new Intake(log, decisions, explorer, guard);
   }
 
   @AfterEach
