@@ -138,7 +138,7 @@ class QueriesTest extends OnSmallCluster {
             Client.Reply reply =
                 client.send(
                     "POST",
-                    "/sparql?cache=off",
+                    "/sparql?cache=off&copies=off",
                     "application/sparql-query",
                     "SELECT * { ?s <urn:in-a> ?n " + clause + " { ?s <urn:in-b> ?m } }");
             assertEquals("503 STORE_UNREACHABLE", reply.problem());
@@ -162,7 +162,9 @@ class QueriesTest extends OnSmallCluster {
     assertEquals(400_000, client.rows(all).size());
     var request =
         client.request(
-            "GET", "/sparql?format=csv&cache=off&query=" + Client.encode(all), new byte[0]);
+            "GET",
+            "/sparql?format=csv&cache=off&copies=off&query=" + Client.encode(all),
+            new byte[0]);
     try (InputStream answer =
         Client.HTTP.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
       whileStoreIsCutOff(
