@@ -42,7 +42,10 @@ final class TopologyOptions {
   @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard. Default: 3.")
   int replicas = 3;
 
-  @Option(names = "--gateways", paramLabel = "N", description = "Default: 2.")
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Default: 2 on one machine; on several, nearly all of them.")
   @Nullable Integer gateways;
 
   @Option(names = "--ledgers", paramLabel = "N", description = "Ledger members: 1, 3 or 5.")

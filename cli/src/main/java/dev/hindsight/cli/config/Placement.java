@@ -47,6 +47,9 @@ public final class Placement {
 
   private static final int GATEWAYS_PER_RELAY = 16;
 
+  /** With this many machines, ledger members and relays have theirs to themselves. */
+  private static final int LEAST_FOR_OWN_MACHINES = 10;
+
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;
 
@@ -59,18 +62,30 @@ public final class Placement {
    * Places a new cluster.
    *
    * @param sites the nodes to pack the roles into, or none to give each role a node of its own
-   * @param tls whether these are real machines, which get five ledger members if there is room
+   * @param tls whether these are real machines, which get five ledger members if there is room, and
+   *     a gateway on every machine that the ledger does not need
    */
   public static ClusterConfig place(
       Topology topology, List<Site> sites, boolean tls, Settings settings, Addressing addressing) {
     Placement placement = new Placement(sites);
     int room = sites.isEmpty() ? Integer.MAX_VALUE : sites.size();
     int ledgers = room < 3 ? 1 : (room >= 5 && (tls || topology.replicas() >= 5)) ? 5 : 3;
-    int gateways = or(topology.gateways(), Math.min(2, room));
-    int relays = gateways < 2 * GATEWAYS_PER_RELAY ? 0 : gateways / GATEWAYS_PER_RELAY;
-    placement.spread(Role.GATEWAY, gateways);
-    placement.spread(Role.LEDGER, or(topology.ledgers(), ledgers));
-    placement.spread(Role.RELAY, or(topology.relays(), relays));
+    ledgers = or(topology.ledgers(), ledgers);
+    boolean apart = tls && topology.gateways() == null && room >= LEAST_FOR_OWN_MACHINES;
+    int gateways =
+        or(topology.gateways(), !tls ? Math.min(2, room) : apart ? room - ledgers : room);
+    int relays =
+        or(
+            topology.relays(),
+            gateways < 2 * GATEWAYS_PER_RELAY ? 0 : gateways / GATEWAYS_PER_RELAY);
+    placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
+    placement.spread(Role.LEDGER, ledgers);
+    placement.spread(Role.RELAY, relays);
+    if (apart) {
+      placement.slots.stream()
+          .filter(slot -> !slot.roles.contains(Role.GATEWAY))
+          .forEach(slot -> slot.load = Integer.MAX_VALUE / 2);
+    }
     placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));
     List<List<Slot>> cells = placement.cells(topology.cells());
     List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
