@@ -99,8 +99,7 @@ final class CopyCluster implements AutoCloseable {
         if ((state.coverage().stores(predicate) & stores) == stores) {
           return state;
         }
-        assertFalse(Thread.currentThread().isInterrupted());
-        Fiber.sleepNanos(5_000_000);
+        pause();
       }
     }
   }
@@ -116,7 +115,9 @@ final class CopyCluster implements AutoCloseable {
         Layout.EMPTY
             .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
             .with(new LayoutChange.AddStore("b", List.of(List.of("b"))));
-    keep(LedgerServer.start(folder.resolve("ledger"), HUB, networks.start("hub"), layout))
+    Network hub = networks.start("hub");
+    keep(LedgerServer.start(
+            folder.resolve("ledger"), HUB, hub, layout, ReplicaServer.witnesses(hub)))
         .ready()
         .join();
     for (String store : List.of("a", "b")) {
@@ -132,6 +133,11 @@ final class CopyCluster implements AutoCloseable {
                       new HindsightException(ErrorCode.NOT_READY, "down"))
                   : replica.open(shard, version, last);
       keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
+    }
+    // The ledger serves once the replicas have confirmed that it has lost nothing.
+    LedgerClient ledger = keep(LedgerClient.connect(hub, HUB));
+    while (ledger.snapshot().handle((_, failure) -> failure != null).join()) {
+      pause();
     }
   }
 
@@ -171,6 +177,11 @@ final class CopyCluster implements AutoCloseable {
       }
     }
     return quads;
+  }
+
+  private static void pause() {
+    assertFalse(Thread.currentThread().isInterrupted());
+    Fiber.sleepNanos(5_000_000);
   }
 
   private static Term term(ShardView view, int id) {

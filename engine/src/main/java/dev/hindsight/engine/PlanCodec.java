@@ -57,7 +57,7 @@ public final class PlanCodec {
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
       case Plan.Correlated(var body, var keys, var slots) ->
           write(out.number(17), body).ints(keys).ints(slots);
-      
+
       case Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows) ->
           out.number(19)
               .list(members, PlanCodec::member)
@@ -116,7 +116,7 @@ public final class PlanCodec {
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
-      
+
       case 19 ->
           new Plan.Conjunction(
               in.list(_ -> member(child.get(), in)), in.ints(), in.ints(), in.bool(), in.natural());

@@ -68,7 +68,7 @@ final class Codec {
       case 10 -> restore(List.of(), settings(in), in);
       case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
       case 20 -> commit(in.bytes(), in);
-      
+
       default -> throw Decoder.malformed("unknown ledger command");
     };
   }

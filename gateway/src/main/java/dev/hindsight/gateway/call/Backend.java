@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;

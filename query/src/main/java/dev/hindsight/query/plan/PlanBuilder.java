@@ -98,11 +98,9 @@ public final class PlanBuilder {
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
-  
-
   private Plan stages(Block block, List<Part> cut, Demand demand) {
     List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
-  
+
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
     boolean distinct = demand.distinct() && block.repeatable();
     Slots live = demand.live();
@@ -119,7 +117,6 @@ public final class PlanBuilder {
       Plan plan =
           part.site() == null
               ? here(block, part, own)
-              
               : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
