@@ -60,6 +60,7 @@ final class Explorer {
   private final Laboratory laboratory;
   private final Selector selector;
   private final Guard guard;
+  private final Turns turns;
   private final Set<Cell> waiting = new HashSet<>();
   private double purseMicros = FULL_PURSE_MICROS;
   private int running;
@@ -67,7 +68,8 @@ final class Explorer {
   /** How many may run at once. Only searches that keep winning may make users feel them. */
   private int width = MAX_RUNNING;
 
-  Explorer(Laboratory laboratory, Selector selector, Guard guard) {
+  Explorer(Laboratory laboratory, Selector selector, Guard guard, Turns turns) {
+    this.turns = turns;
     this.laboratory = laboratory;
     this.selector = selector;
     this.guard = guard;
@@ -78,21 +80,26 @@ final class Explorer {
     return THREADS.getCurrentThreadCpuTime() / 1e3;
   }
 
-  void onTraffic(Cell cell, double micros) {
+  void onTraffic(Cell cell, double micros, long nowNanos) {
     double saved = cell.selected().isLearned() ? cell.study.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
     deposit(share * micros);
+    turns.catchUp(cell);
     cell.study.microsSinceSearch += micros;
-    enlist(cell);
+    if (enlist(cell) && !cell.study.onTrial) {
+      cell.study.silentSinceNanos = Math.max(cell.study.silentSinceNanos - nowNanos, 0) + nowNanos;
+    }
   }
 
   /** Starts as many trials as there is room and budget for. */
   void advance() {
     long start = System.nanoTime();
+    waiting.forEach(turns::catchUp);
+    waiting.removeIf(cell -> !isDue(cell));
     while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS) {
       Cell cell =
           waiting.stream()
-              .filter(candidate -> !candidate.study.onTrial)
+              .filter(candidate -> !candidate.study.onTrial && turns.isMine(candidate, start))
               .max(Comparator.comparingDouble(Explorer::promise))
               .orElse(null);
       if (cell == null) {
@@ -112,17 +119,20 @@ final class Explorer {
         cell.study.microsSinceSearch, -Math.min(cell.study.misses / 2, MAX_DOUBLINGS));
   }
 
-  private void enlist(Cell cell) {
+  private static boolean isDue(Cell cell) {
     Study study = cell.study;
-    if (study.queries >= LEAST_QUERIES
+    return study.queries >= LEAST_QUERIES
         && !study.panel.isEmpty()
         && (study.misses < FREE_MISSES || promise(cell) >= PATIENCE * study.lastSearchMicros)
-        && !cell.selected().pinned()) {
-      if (waiting.size() >= MAX_WAITING) {
-        waiting.clear(); // Those with traffic come back.
-      }
-      waiting.add(cell);
+        && !cell.selected().pinned();
+  }
+
+  /** Returns whether the cell has just begun to wait. */
+  private boolean enlist(Cell cell) {
+    if (waiting.size() >= MAX_WAITING) {
+      waiting.clear(); // Those with traffic come back.
     }
+    return isDue(cell) && waiting.add(cell);
   }
 
   private void search(Cell cell) {
@@ -143,6 +153,7 @@ final class Explorer {
     purseMicros -= stake;
     running++;
     cell.study.onTrial = true;
+    turns.tell(cell);
     laboratory
         .run(
             cell,
@@ -236,14 +247,16 @@ final class Explorer {
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
       width = Math.min(MAX_RUNNING, width + WIDENING);
       cell.study.misses = 0;
+      turns.tell(cell);
       enlist(cell);
       return;
     }
     if (result.slow()) {
       cell.study.reject(
-          challenger.choices(), "needed " + evidence + ", but was slower than the baseline");
+          challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
     } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == Panel.SIZE) {
-      cell.study.reject(challenger.choices(), "not clearly better: needed at least " + evidence);
+      cell.study.reject(
+          challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
     width = Math.max(1, width - 1);
     missed(cell, micros, micros < Trial.BUDGET_MICROS);
@@ -262,5 +275,6 @@ final class Explorer {
     } else if (mayGoOn) {
       enlist(cell);
     }
+    turns.tell(cell);
   }
 }

@@ -2,6 +2,8 @@ package dev.hindsight.learning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.PreparedPlan;
@@ -35,6 +37,8 @@ final class Guard {
   private static final int MAX_WAITING = 16_384;
   private static final double CHEAP_TRIAL_MICROS = Trial.BUDGET_MICROS / 10;
 
+  private record Leased(String shape, long key, String plan) {}
+
   private final Peers peers;
   private final Function<String, @Nullable KnownShape> shapes;
   private final Decisions decisions;
@@ -42,6 +46,10 @@ final class Guard {
   private final Laboratory laboratory;
   private final LogClient log;
   private final Set<Cell> waiting = new HashSet<>();
+
+  /** When plans last passed a trial anywhere, for classes that this gateway had not met by then. */
+  private final Cache<Leased, Long> unmet =
+      Caffeine.newBuilder().maximumSize(MAX_WAITING).executor(Runnable::run).build();
 
   private int running;
   private long adoptions;
@@ -71,6 +79,11 @@ final class Guard {
     // A shape that is asked once needs no lease. One that comes back does.
     if (guarded(selection) == null || study.queries < 2) {
       return;
+    }
+    Long passedNanos =
+        unmet.asMap().remove(new Leased(cell.shape.id, cell.key, selection.plan().id()));
+    if (passedNanos != null && study.lease.remainingNanos(nowNanos) == 0) {
+      study.lease.renew(passedNanos);
     }
     if (study.lease.onTraffic(nowNanos, turn(cell))
         && !study.panel.isEmpty()
@@ -132,6 +145,10 @@ final class Guard {
   void hear(Decision decision, boolean leased) {
     boolean isNews = decisions.add(decision);
     KnownShape shape = shapes.apply(decision.shape());
+    if (leased && (shape == null || !shape.cells.containsKey(decision.shapeClass()))) {
+      unmet.put(
+          new Leased(decision.shape(), decision.shapeClass(), decision.plan()), System.nanoTime());
+    }
     if (shape == null || !holds(decision)) {
       return;
     }

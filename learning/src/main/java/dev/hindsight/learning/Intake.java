@@ -94,7 +94,7 @@ final class Intake {
     }
     double micros = Math.max(runs.work(), seen.micros());
     workMicros += micros;
-    explorer.onTraffic(cell, micros);
+    explorer.onTraffic(cell, micros, nowNanos);
   }
 
   private static void noticeChangedData(Cell cell, long nowNanos) {

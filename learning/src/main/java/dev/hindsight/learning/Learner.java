@@ -82,6 +82,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private final Intake intake;
   private final Controls controls;
   private final Peers peers;
+  private final Turns turns;
 
   /** Many gateways each call less often, so that planners get about as many calls as from few. */
   private final int ticksPerExchange;
@@ -107,7 +108,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
     guard =
         new Guard(
             peers, shapes.policy()::getIfPresentQuietly, decisions, selector, laboratory, log);
-    explorer = new Explorer(laboratory, selector, guard);
+    turns = new Turns(peers);
+    explorer = new Explorer(laboratory, selector, guard, turns);
     intake = new Intake(log, decisions, explorer, guard);
     controls = new Controls(decisions, guard, peers);
   }
@@ -283,7 +285,9 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
     return CompletableFuture.supplyAsync(
         () -> {
-          peers.hear(message).forEach(decision -> guard.hear(decision, true));
+          Peers.News news = peers.hear(message);
+          news.decisions().forEach(decision -> guard.hear(decision, true));
+          news.searches().forEach(search -> turns.hear(search, System.nanoTime()));
           return new byte[0];
         },
         thread);
@@ -293,12 +297,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     try {
       drain(++ticks % TICKS_PER_FOLD == 0);
       guard.advance();
+      explorer.advance();
       peers.flush();
       if (ticks % ticksPerExchange == 0 && !log.isSettled()) {
         log.exchange(System.nanoTime());
       }
       metrics = measure();
-      explorer.advance();
     } catch (RuntimeException failure) {
       LOG.error("Learning skipped a turn", failure); // Or else no lease would ever run out.
     }

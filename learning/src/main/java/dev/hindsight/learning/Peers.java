@@ -11,25 +11,39 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Tells the other gateways of decisions, with no planner between.
+ * Tells the other gateways of decisions and searches, with no planner between.
  *
  * <p>A few gateways tell each other directly. Many stand in a square: each tells its row, and those
  * pass it down their columns, so that messages and connections grow with the root of their number.
  * News that is lost costs a trial and nothing else, since every gateway keeps its own leases.
  *
- * <p>A message is a series of decisions. If it starts with a zero, which no decision does, it is to
- * be passed on.
+ * <p>A message says whether it is to be passed on, and then lists its {@link News}.
  */
 final class Peers {
   private static final int MOST_IN_ONE_ROW = 9;
+
+  /** What gateways have to tell. */
+  record News(List<Decision> decisions, List<Search> searches) {
+    News() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+
+    byte[] toMessage(boolean passOn) {
+      return new Encoder()
+          .bool(passOn)
+          .list(decisions, (out, decision) -> decision.write(out))
+          .list(searches, (out, search) -> search.write(out))
+          .toBytes();
+    }
+  }
 
   private final Network network;
   private final int count;
   private final int self;
   private final List<String> row;
   private final List<String> column;
-  private final List<Decision> own = new ArrayList<>();
-  private final List<Decision> passing = new ArrayList<>();
+  private final News own = new News();
+  private final News passing = new News();
 
   Peers(Network network, List<String> gateways) {
     this.network = network;
@@ -49,27 +63,35 @@ final class Peers {
             .toList();
   }
 
-  /** Where this gateway stands, from 0 to below 1, in a line that starts at a hash. */
+  /** How many gateways stand before this one in a line that starts at a hash. */
+  int place(int hash) {
+    return Math.floorMod(self - hash, count);
+  }
+
+  /** The same as a share of all, from 0 to below 1. */
   double rank(int hash) {
-    return (double) Math.floorMod(self - hash, count) / count;
+    return (double) place(hash) / count;
   }
 
   void announce(Decision decision) {
-    own.add(decision);
-    passing.add(decision);
+    own.decisions.add(decision);
+    passing.decisions.add(decision);
   }
 
-  List<Decision> hear(byte[] message) {
+  void announce(Search search) {
+    own.searches.add(search);
+    passing.searches.add(search);
+  }
+
+  News hear(byte[] message) {
     Decoder in = new Decoder(message);
-    boolean passOn = message.length > 0 && message[0] == 0 && in.number() == 0;
-    List<Decision> decisions = new ArrayList<>();
-    while (in.hasMore()) {
-      decisions.add(Decision.read(in));
-    }
+    boolean passOn = in.bool();
+    News news = new News(in.list(Decision::read), in.list(Search::read));
     if (passOn) {
-      passing.addAll(decisions);
+      passing.decisions.addAll(news.decisions);
+      passing.searches.addAll(news.searches);
     }
-    return decisions;
+    return news;
   }
 
   void flush() {
@@ -77,13 +99,12 @@ final class Peers {
     send(passing, column, false);
   }
 
-  private void send(List<Decision> decisions, List<String> gateways, boolean passOn) {
-    if (!decisions.isEmpty() && !gateways.isEmpty()) {
-      Encoder out = passOn ? new Encoder().number(0) : new Encoder();
-      decisions.forEach(decision -> decision.write(out));
-      byte[] message = out.toBytes();
+  private void send(News news, List<String> gateways, boolean passOn) {
+    if (!(news.decisions.isEmpty() && news.searches.isEmpty()) && !gateways.isEmpty()) {
+      byte[] message = news.toMessage(passOn);
       gateways.forEach(gateway -> network.tell(gateway, Service.GUARD, message));
     }
-    decisions.clear();
+    news.decisions.clear();
+    news.searches.clear();
   }
 }

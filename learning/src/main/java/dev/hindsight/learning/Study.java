@@ -51,6 +51,9 @@ final class Study {
   double microsSinceSearch;
   double lastSearchMicros;
 
+  /** Since when a search has been due here, and no other gateway has been heard to make it. */
+  long silentSinceNanos = System.nanoTime();
+
   /** Takes the last trial's figures for a plan that is now in use, to save running it again. */
   void remeasure(String plan) {
     measured.stream().filter(fresh -> fresh.plan().equals(plan)).forEach(panel::remeasure);
@@ -70,8 +73,22 @@ final class Study {
     }
   }
 
-  void reject(Choices plan, String verdict) {
-    verdicts.putLast(plan.id(), verdict);
+  /** Counts another gateway's search as one of this gateway's. */
+  void follow(Search search) {
+    misses = search.misses();
+    lastSearchMicros = search.micros();
+    microsSinceSearch = 0;
+    if (!search.onTrial()) {
+      verdicts.keySet().retainAll(search.rejected());
+      search
+          .rejected()
+          .forEach(
+              plan -> reject(plan, verdicts.getOrDefault(plan, "lost a trial on another gateway")));
+    }
+  }
+
+  void reject(long plan, String verdict) {
+    verdicts.putLast(plan, verdict);
     if (verdicts.size() > MAX_VERDICTS) {
       verdicts.pollFirstEntry();
     }

@@ -67,7 +67,7 @@ class DecidingTest {
             log);
     guard =
         new Guard(new Peers(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
-    explorer = new Explorer(laboratory, selector, guard);
+    explorer = new Explorer(laboratory, selector, guard, new Turns(new Peers(stores, List.of())));
   }
 
   @AfterEach
@@ -209,7 +209,7 @@ class DecidingTest {
 
   private void search() throws InterruptedException {
     cell.study.suggestion = cheap.choices();
-    explorer.onTraffic(cell, 1);
+    explorer.onTraffic(cell, 1, System.nanoTime());
     explorer.advance();
     finishTrials();
   }

@@ -7,13 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PlanSource;
@@ -216,9 +216,7 @@ class LearnerTest {
     Choices upsideDown =
         Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
     PreparedPlan bad = new PreparedPlan(outline, upsideDown);
-    Encoder news = new Encoder();
-    new Decisions().next(query.shape().id(), shapeClass << 1, bad, 1e6, "a lie").write(news);
-    Fiber.await(networks.start("g1").call("g0", Service.GUARD, news.toBytes(), 60_000));
+    tell(new Decisions().next(query.shape().id(), shapeClass << 1, bad, 1e6, "a lie"));
     Set<List<Term>> right = run(learner, text(sound, 0), true).rows();
     assertEquals(bad.id(), learner.explain(query, false).get("plan"));
 
@@ -237,10 +235,8 @@ class LearnerTest {
     Outline other = Outline.of(query("SELECT * { ?s ?p ?o }", false).shape());
     PreparedPlan unfit =
         new PreparedPlan(other, Planner.choose(other, query.catalog(), 0, Estimates.CATALOG));
-    Encoder news = new Encoder();
-    new Decisions().next(query.shape().id(), shapeClass << 1, unfit, 1, "a lie").write(news);
 
-    Fiber.await(networks.start("g1").call("g0", Service.GUARD, news.toBytes(), 60_000));
+    tell(new Decisions().next(query.shape().id(), shapeClass << 1, unfit, 1, "a lie"));
 
     assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
   }
@@ -297,6 +293,11 @@ class LearnerTest {
       }
       pause();
     }
+  }
+
+  private void tell(Decision decision) {
+    byte[] news = new Peers.News(List.of(decision), List.of()).toMessage(false);
+    Fiber.await(networks.start("g1").call("g0", Service.GUARD, news, 60_000));
   }
 
   private static String text(String side, int group) {

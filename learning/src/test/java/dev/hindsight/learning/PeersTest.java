@@ -3,11 +3,15 @@ package dev.hindsight.learning;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,6 +21,8 @@ class PeersTest {
   private final Map<String, Peers> peers = new TreeMap<>();
   private final List<String> heard = new ArrayList<>();
   private int told;
+  private final Map<String, Turns> turns = new HashMap<>();
+  private long nowNanos;
 
   @Test
   void everyGatewayHearsOfADecisionOnceAndNoneTellsMany() {
@@ -43,6 +49,54 @@ class PeersTest {
     }
   }
 
+  @Test
+  void twoHundredGatewaysSearchNoMoreOftenThanTwo() {
+    assertEquals(3, searches(2, 1));
+    assertEquals(3, searches(200, 1));
+  }
+
+  @Test
+  void aShapeIsSearchedThoughMostGatewaysNeverSeeIt() {
+    for (int every : new int[] {7, 30, 200}) {
+      int searches = searches(200, every);
+      assertTrue(searches >= 3 && searches <= 6, searches + " searches");
+    }
+  }
+
+  /** Fruitless searches in 15 s, where so many of the gateways have a class that is worth three. */
+  private int searches(int count, int every) {
+    List<String> names = IntStream.range(0, count).mapToObj("g%03d"::formatted).toList();
+    Shape shape = Queries.parse("ASK { ?s ?p ?o }", null).shape();
+    Map<String, Cell> cells = new HashMap<>();
+    peers.clear();
+    nowNanos = 0;
+    for (String name : names) {
+      peers.put(name, new Peers(new Direct(name), names));
+      turns.put(name, new Turns(peers.get(name)));
+      if ((names.indexOf(name) + 1) % every == 0) {
+        cells.put(name, new Cell(new KnownShape(shape), 0));
+        cells.get(name).study.silentSinceNanos = 0;
+      }
+    }
+    int searches = 0;
+    for (; nowNanos < 15_000_000_000L; nowNanos += 250_000_000) {
+      for (String name : names) {
+        Cell cell = cells.get(name);
+        if (cell != null) {
+          turns.get(name).catchUp(cell);
+          if (cell.study.misses < 3 && turns.get(name).isMine(cell, nowNanos)) {
+            cell.study.reject(++cell.study.misses, "lost");
+            turns.get(name).tell(cell);
+            searches++;
+          }
+        }
+        peers.get(name).flush();
+      }
+    }
+    cells.values().forEach(cell -> assertEquals(Set.of(1L, 2L, 3L), cell.study.verdicts.keySet()));
+    return searches;
+  }
+
   private final class Direct implements Network {
     private final String self;
 
@@ -58,7 +112,9 @@ class PeersTest {
     @Override
     public void tell(String node, Service service, byte[] request) {
       told++;
-      peers.get(node).hear(request).forEach(_ -> heard.add(node));
+      Peers.News news = peers.get(node).hear(request);
+      news.decisions().forEach(_ -> heard.add(node));
+      news.searches().forEach(search -> turns.get(node).hear(search, nowNanos));
     }
 
     @Override
