@@ -30,7 +30,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
             (output, nodes, count) ->
                 output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));
     for (int row = 0; row < starts.length; row++) {
-      int reached = graph.walk(starts[row], plan.reflexive(), plan.transitive());
+      int reached = graph.walk(run, starts[row], plan.reflexive(), plan.transitive());
       run.passed(reached);
       int wanted = input.value(plan.end(), row);
       for (int i = 0; i < reached; i++) {
@@ -121,7 +121,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
     }
 
     /** Fills the queue with the nodes that a start reaches, and counts them. */
-    int walk(int start, boolean reflexive, boolean transitive) {
+    int walk(Run run, int start, boolean reflexive, boolean transitive) {
       walks++;
       int count = 0;
       if (reflexive) {
@@ -132,6 +132,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
       count = visitNeighbours(start, count);
       while (transitive && next < count) {
         count = visitNeighbours(queue[next++], count);
+        run.spend(1);
       }
       return count;
     }

@@ -87,6 +87,7 @@ public final class Operators {
         int[] column = new int[rows.size()];
         for (int row = 0; row < column.length; row++) {
           column[row] = run.constant(rows.get(row).get(i));
+          run.spend(1);
         }
         columns[values.slots()[i]] = column;
       }
@@ -104,6 +105,7 @@ public final class Operators {
   private static Operator forEach(int slot, int parameter, Operator body) {
     return (run, input, sink) -> {
       for (Batch rows : input.partition(new int[] {slot})) {
+        run.spend(EXPRESSION_EFFORT);
         if (!run.withParameter(
             parameter, run.terms().term(rows.value(slot, 0)), () -> body.run(run, rows, sink))) {
           return false;

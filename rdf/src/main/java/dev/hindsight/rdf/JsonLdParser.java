@@ -1,5 +1,7 @@
 package dev.hindsight.rdf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.apicatalog.jsonld.JsonLd;
 import com.apicatalog.jsonld.JsonLdError;
 import com.apicatalog.jsonld.JsonLdErrorCode;
@@ -28,7 +30,9 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,13 @@ final class JsonLdParser implements RdfQuadConsumer {
   private final Statements statements;
   private final JsonLdOptions options;
   private final String blankPrefix = BlankLabels.freshPrefix();
+
+  /** Begins the name of a blank node that the document has given a label. */
+  private final String labelled = "urn:uuid:" + UUID.randomUUID() + ":";
+
+  private int pieces;
+  private boolean hasNodes;
+  private @Nullable HindsightException undefinedKey;
 
   JsonLdParser(Document document, Function<URI, InputStream> contexts, Statements statements) {
     this.document = document;
@@ -66,23 +77,32 @@ final class JsonLdParser implements RdfQuadConsumer {
 
   void parse(byte[] text) {
     checkJson(text);
-    try {
-      JsonArray expanded = IriMasks.unmask(expand(text)).asJsonArray();
-      checkLanguages(expanded);
-      ToRdfProcessor.toRdf(this, expanded, options);
-    } catch (JsonLdError problem) {
-      throw bad(
-          0,
-          problem.getCode() == JsonLdErrorCode.UNDEFINED_TERM
-              ? "it holds no statement, since no @context defines its keys"
-              : IriMasks.unmask(String.valueOf(problem.getMessage())));
+    new JsonLdPieces(text, document).forEach(this::parse);
+    if (!hasNodes && undefinedKey != null) {
+      throw undefinedKey;
     }
   }
 
-  private JsonArray expand(byte[] text) throws JsonLdError {
-    JsonDocument json = masked(new ByteArrayInputStream(text));
+  private void parse(JsonStructure piece) {
+    pieces++;
+    try {
+      JsonArray expanded = IriMasks.unmask(expand(piece)).asJsonArray();
+      checkLanguages(expanded);
+      ToRdfProcessor.toRdf(
+          this, JsonLdPieces.renameBlanks(expanded, labelled).asJsonArray(), options);
+    } catch (JsonLdError problem) {
+      if (problem.getCode() != JsonLdErrorCode.UNDEFINED_TERM) {
+        throw bad(0, IriMasks.unmask(String.valueOf(problem.getMessage())));
+      }
+      undefinedKey = bad(0, "it holds no statement, since no @context defines its keys");
+    }
+  }
+
+  private JsonArray expand(JsonStructure piece) throws JsonLdError {
+    JsonDocument json = JsonDocument.of((JsonStructure) IriMasks.mask(piece));
     JsonArray expanded = JsonLd.expand(json).options(options).get();
-    if (expanded.isEmpty()) {
+    hasNodes |= !expanded.isEmpty();
+    if (!hasNodes) {
       // Plain JSON expands to nothing, so a PUT of it would empty its graph.
       JsonLd.expand(json)
           .options(options)
@@ -164,10 +184,16 @@ final class JsonLdParser implements RdfQuadConsumer {
     return this;
   }
 
-  /** The library has replaced the document's own labels with a letter and a number. */
+  /** In each piece, the library labels the other blank nodes with a letter and a number. */
   private Term resource(String name) {
+    if (name.startsWith(labelled)) {
+      return Term.blank(
+          blankPrefix
+              + "x"
+              + HexFormat.of().formatHex(name.substring(labelled.length()).getBytes(UTF_8)));
+    }
     return RdfQuadConsumer.isBlank(name)
-        ? Term.blank(blankPrefix + name.substring("_:".length()))
+        ? Term.blank(blankPrefix + pieces + name.substring("_:".length()))
         : Term.iri(name);
   }
 

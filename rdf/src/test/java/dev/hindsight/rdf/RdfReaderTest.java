@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -408,5 +409,35 @@ class RdfReaderTest {
     assertEquals(
         List.of("5% ~0020 $1 \\ [a]", "{\"a b\":\"\\\"\",\"a!\":1}"),
         read(json, Syntax.JSON_LD).stream().map(quad -> quad.get(2).text()).toList());
+  }
+
+  @Test
+  void aLongListOfJsonLdNodesIsReadInPiecesThatShareTheirBlankNodes() {
+    String nodes =
+        IntStream.range(0, 12_000)
+            .mapToObj(
+                i ->
+                    "{\"@id\": \"_:n"
+                        + i
+                        + "\", \"next\": {\"@id\": \"_:n"
+                        + (i + 1)
+                        + "\"}, \"own\": {}}")
+            .collect(Collectors.joining(",", "[", "]"));
+    for (String text :
+        List.of(
+            "{\"@graph\": " + nodes + ", \"@id\": \"_:n0\", \"@context\": {\"@vocab\": \"urn:\"}}",
+            nodes.replace("next", "urn:next").replace("own", "urn:own"))) {
+      List<List<Term>> quads = read(text, Syntax.JSON_LD);
+      assertEquals(24_000, quads.size());
+      assertEquals(2 + 24_001, quads.stream().flatMap(List::stream).distinct().count());
+    }
+  }
+
+  @Test
+  void jsonLdThatWouldFillTheHeapIsRefusedUnread() {
+    String text = "{\"@id\": \"urn:a\", \"urn:p\": [" + "1,".repeat(8_000_000) + "1]}";
+    assertEquals(
+        ErrorCode.MEMORY_LIMIT,
+        assertThrows(HindsightException.class, () -> read(text, Syntax.JSON_LD)).code());
   }
 }

@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = "Load a backup, whole or not at all, into an empty cluster that has its stores.")
 public final class RestoreCommand implements Callable<Integer> {
+  private static final int UPDATE_CHARACTERS = 128 << 10;
   private static final String HAS_DATA = "ASK { ?s ?p ?o }";
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
@@ -46,21 +47,7 @@ public final class RestoreCommand implements Callable<Integer> {
       for (Map.Entry<String, List<String>> store : backup.graphs().entrySet()) {
         Set<String> homeless = new LinkedHashSet<>(store.getValue());
         requireNonNull(present.get(store.getKey())).forEach(homeless::remove);
-        for (String graph : homeless) {
-          client.json(
-              client
-                  .request(
-                      "/load",
-                      "store",
-                      store.getKey(),
-                      "graph",
-                      graph,
-                      "format",
-                      "nt",
-                      "keep-labels",
-                      true)
-                  .POST(HttpRequest.BodyPublishers.noBody()));
-        }
+        place(client, store.getKey(), homeless, progress);
       }
 
       AtomicLong sent = new AtomicLong();
@@ -72,6 +59,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 progress.show(
                     () -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, backup.bytes() / 1e6));
               });
+      progress.repeat(
+          () ->
+              sent.get() < backup.bytes() ? null : "Sent everything; the stores are taking it in");
       long quads =
           client
               .json(upload.into(client.request("/load", "keep-labels", true)))
@@ -81,5 +71,35 @@ public final class RestoreCommand implements Callable<Integer> {
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
     return 0;
+  }
+
+  /** Gives graphs their home, many in each request. */
+  private static void place(
+      GatewayClient client, String store, Set<String> graphs, Progress progress)
+      throws IOException {
+    StringBuilder update = new StringBuilder();
+    int placed = 0;
+    for (String graph : graphs) {
+      if (graph.startsWith("_:")) {
+        client.json(
+            client
+                .request(
+                    "/load", "store", store, "graph", graph, "format", "nt", "keep-labels", true)
+                .POST(HttpRequest.BodyPublishers.noBody()));
+      } else {
+        update.append("CREATE SILENT GRAPH <").append(graph).append(">;\n");
+      }
+      int done = ++placed;
+      if (update.length() >= UPDATE_CHARACTERS || (done == graphs.size() && !update.isEmpty())) {
+        client.json(
+            client
+                .request("/update", "store", store)
+                .header("Content-Type", "application/sparql-update")
+                .POST(HttpRequest.BodyPublishers.ofString(update.toString())));
+        update.setLength(0);
+      }
+      progress.show(
+          () -> "Placed %,d of the %,d graphs of %s".formatted(done, graphs.size(), store));
+    }
   }
 }

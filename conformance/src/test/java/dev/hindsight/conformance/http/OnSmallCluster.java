@@ -1,9 +1,15 @@
 package dev.hindsight.conformance.http;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.wire.LoopWatch;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
@@ -16,12 +22,22 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class OnSmallCluster {
   SmallCluster cluster;
   Client client;
+  private final List<String> holds = new CopyOnWriteArrayList<>();
+  private AutoCloseable watch;
 
   @BeforeAll
   @Timeout(180)
   void start(@TempDir Path folder) {
     cluster = new SmallCluster(folder);
     client = cluster.gateway();
+    watch = LoopWatch.listen(holds::add);
+  }
+
+  @AfterEach
+  void noEventLoopWasHeld() {
+    List<String> found = List.copyOf(holds);
+    holds.clear();
+    assertEquals(List.of(), found);
   }
 
   @BeforeEach
@@ -31,6 +47,7 @@ abstract class OnSmallCluster {
 
   @AfterAll
   void stop() throws Exception {
+    watch.close();
     cluster.close();
   }
 

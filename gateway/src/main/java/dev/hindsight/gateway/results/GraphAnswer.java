@@ -9,6 +9,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.rdf.BlankLabels;
 import dev.hindsight.sparql.ParsedQuery.Place;
 import dev.hindsight.sparql.ParsedQuery.TemplateTriple;
+import dev.hindsight.wire.Fiber;
 import java.util.List;
 
 /**
@@ -21,6 +22,7 @@ public final class GraphAnswer extends Answer {
       List.of(new TemplateTriple(new Place.Output(0), new Place.Output(1), new Place.Output(2)));
 
   private static final int REMEMBERED_BYTES = 16 << 20;
+  private static final int TRIPLES_PER_BREATH = 4096;
 
   private final TripleWriter writer;
   private final List<TemplateTriple> template;
@@ -31,6 +33,7 @@ public final class GraphAnswer extends Answer {
   private final Slice key = new Slice();
   private TermTable seen = new TermTable();
   private long solutions;
+  private int tried;
 
   public GraphAnswer(Exchange exchange, Format format, List<TemplateTriple> template) {
     super(exchange, format);
@@ -42,6 +45,9 @@ public final class GraphAnswer extends Answer {
   public void rows(int[][] columns, int count, Terms terms) {
     for (int row = 0; row < count; row++, solutions++) {
       for (TemplateTriple triple : template) {
+        if (++tried % TRIPLES_PER_BREATH == 0) {
+          Fiber.breathe();
+        }
         if (fill(subject, triple.subject(), columns, row, terms)
             && fill(predicate, triple.predicate(), columns, row, terms)
             && fill(object, triple.object(), columns, row, terms)

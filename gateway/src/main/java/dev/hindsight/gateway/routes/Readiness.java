@@ -159,7 +159,7 @@ public final class Readiness {
                         "graph",
                         store.graph().text(),
                         "graphs",
-                        graphsOf(store, catalog),
+                        Fiber.inOneGo(catalog.graphs().size(), () -> graphsOf(store, catalog)),
                         "readable",
                         survey.isReadable(store),
                         "writable",

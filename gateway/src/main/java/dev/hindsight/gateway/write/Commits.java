@@ -17,8 +17,11 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -134,7 +137,12 @@ public final class Commits {
       return write;
     }
     Map<Term, String> homes = new HashMap<>(write.homes());
-    for (Term graph : graphs.get().distinct().toList()) {
+    Set<Term> checked = new HashSet<>();
+    for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.breathe()) {
+      Term graph = each.next();
+      if (!checked.add(graph)) {
+        continue;
+      }
       rights.requireWrite(call.catalog(), graph, store);
       if (call.catalog().home(graph) < 0) {
         homes.put(graph, store.name());
@@ -149,12 +157,10 @@ public final class Commits {
         authorize(
             prepare(write),
             () ->
-                Stream.of(
-                        write.clearedGraphs().stream(),
-                        write.homes().keySet().stream(),
-                        write.deletes().stream().map(Quad::graph),
-                        write.inserts().stream().map(Quad::graph))
-                    .flatMap(graphs -> graphs));
+                Stream.concat(
+                    Stream.concat(write.clearedGraphs().stream(), write.homes().keySet().stream()),
+                    Stream.concat(write.deletes().stream(), write.inserts().stream())
+                        .map(Quad::graph)));
     return decide(() -> call.backend().writer().write(allowed));
   }
 

@@ -5,6 +5,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.BlankLabels;
 import dev.hindsight.rdf.Nodes;
+import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ final class Template {
   /** Stands as the graph of a triple that names none. No IRI is empty. */
   static final Term NO_GRAPH = Term.iri("");
 
+  private static final int QUADS_PER_BREATH = 512;
+
   private sealed interface Place {}
 
   private record Fixed(Term term) implements Place {}
@@ -30,10 +33,12 @@ final class Template {
   private final Map<Node, Integer> blanks = new HashMap<>();
   private final String blankPrefix = BlankLabels.freshPrefix();
   private long solutions;
+  private int filledCount;
 
   /** The template's variables are added to the list, whose order is that of a solution. */
   Template(List<org.apache.jena.sparql.core.Quad> source, Term usualGraph, List<String> variables) {
     for (var quad : source) {
+      Fiber.breathe();
       quads.add(
           new Place[] {
             place(quad.getSubject(), variables),
@@ -59,6 +64,9 @@ final class Template {
   /** Fills in one solution. As SPARQL says, what is unbound or not RDF is left out. */
   void fill(@Nullable Term[] solution, Consumer<Quad> filled) {
     for (Place[] places : quads) {
+      if (++filledCount % QUADS_PER_BREATH == 0) {
+        Fiber.breathe();
+      }
       Term subject = term(places[0], solution);
       Term predicate = term(places[1], solution);
       Term object = term(places[2], solution);

@@ -72,7 +72,10 @@ final class UpdateRun {
   }
 
   void apply(DataUpdates.Operation operation) {
-    operation.quads().forEach(pending::hold);
+    for (Quad quad : operation.quads()) {
+      pending.hold(quad);
+      pace();
+    }
     if (operation.insert()) {
       insert(operation.quads());
     } else {
@@ -81,6 +84,8 @@ final class UpdateRun {
   }
 
   void apply(Update operation) {
+    Fiber.breathe();
+    call.exchange().check();
     switch (operation) {
       case UpdateData data -> {
         List<Quad> quads = new ArrayList<>();
@@ -233,6 +238,7 @@ final class UpdateRun {
               if (rights.canRead(home)) {
                 graphs.add(graph);
               }
+              pace();
             });
     pending.inserted().forEach(quad -> graphs.add(quad.graph()));
     if (target.isAllNamed()) {

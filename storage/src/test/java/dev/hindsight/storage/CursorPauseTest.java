@@ -1,0 +1,86 @@
+package dev.hindsight.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** However a cursor comes to examine many rows in one call, it lets other work run meanwhile. */
+class CursorPauseTest {
+  private static final int ROWS = 20_000;
+
+  @TempDir Path folder;
+
+  private int pauses(ShardStore store, BiConsumer<ShardView, ShardView.Cursor> work) {
+    AtomicInteger pauses = new AtomicInteger();
+    try (ShardView view = store.view(store.appliedVersion())) {
+      ShardView.Cursor cursor = view.cursor();
+      cursor.pauseWith(pauses::incrementAndGet);
+      work.accept(view, cursor);
+    }
+    return pauses.get();
+  }
+
+  @Test
+  void whileCountingLoadsThatOverlap() {
+    try (ShardStore store = ShardStore.open(folder.resolve("store"))) {
+      List<Path> files =
+          Stream.of(0, 1)
+              .flatMap(
+                  from -> Quads.build(folder, 1 << 26, Quads.range(from, ROWS)).files().stream())
+              .toList();
+      // One holds a second graph, so that the rows need examining even once they are merged.
+      Quad twin = Quads.numbered(0);
+      store.apply(
+          1,
+          Change.of(
+                  List.of(),
+                  List.of(),
+                  List.of(
+                      new Quad(
+                          twin.subject(), twin.predicate(), twin.object(), Term.iri("urn:other"))))
+              .withSegments(List.of(), files));
+      assertTrue(
+          pauses(
+                  store,
+                  (_, cursor) -> {
+                    cursor.seekTriples(0, 0, 0, null);
+                    assertEquals(ROWS, cursor.skipAll());
+                  })
+              > ROWS / 1000);
+    }
+  }
+
+  @Test
+  void whileLookingForOneGraphOrTryingEveryPredicate() {
+    try (ShardStore store = ShardStore.open(folder.resolve("store"))) {
+      List<Quad> quads =
+          IntStream.range(0, ROWS)
+              .mapToObj(i -> Term.iri("urn:" + i))
+              .map(term -> new Quad(term, term, term, term))
+              .toList();
+      store.apply(1, Quads.loading(folder, quads));
+      Term wanted = Term.iri("urn:7");
+      for (boolean byGraph : new boolean[] {true, false}) {
+        assertTrue(
+            pauses(
+                    store,
+                    (view, cursor) -> {
+                      int id = Quads.find(view, wanted);
+                      cursor.seekQuads(byGraph ? 0 : id, 0, 0, byGraph ? new int[] {id} : null);
+                      assertEquals(1, Quads.drain(view, cursor, 10).size());
+                    })
+                > ROWS / 1000);
+      }
+    }
+  }
+}
