@@ -1,10 +1,8 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.Term;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Chooses what to merge. A segment is rewritten only once the newer ones, and its own cleared rows,
@@ -21,33 +19,54 @@ final class MergePolicy {
   /** For the one merge that follows a run of loads, which leaves readers a single large layer. */
   static final int SETTLING_RATIO = 128;
 
+  private static final int SAMPLED_ROWS = 256;
+
   private MergePolicy() {}
 
   /** Where a merge that runs to the end of the list should start, or the list's size for none. */
   static int start(List<Segment> segments, int ratio) {
     int start = segments.size();
     long newerRows = 0;
-    Set<Term> cleared = new HashSet<>();
-    Slice scratch = new Slice();
+    List<Segment> clearing = new ArrayList<>();
     for (int i = segments.size() - 1; i >= 0; i--) {
       Segment segment = segments.get(i);
-      long hidden = 0;
-      for (Term graph : cleared) {
-        hidden +=
-            segment.rowsIn(
-                segment.find(graph.hash(), graph.bytes(), 0, graph.bytes().length, scratch));
-      }
+      long hidden = clearing.isEmpty() ? 0 : hiddenRows(segment, clearing);
       if (newerRows > 0 && ratio * (newerRows + hidden) >= segment.rowCount) {
         start = i;
       }
       newerRows += Math.max(FLOOR_ROWS, segment.rowCount);
-      for (int number = 0; segment.hasClears() && number < segment.graphs.size(); number++) {
-        if (segment.graphs.get(number).cleared()) {
-          segment.read(segment.graphOrdinals[number], scratch);
-          cleared.add(scratch.toTerm());
-        }
+      if (segment.hasClears()) {
+        clearing.add(segment);
       }
     }
     return start;
+  }
+
+  /**
+   * About how many of a segment's rows some newer ones clear. Writes wait for the answer, so it
+   * looks only at the graphs of a few evenly spaced rows.
+   */
+  private static long hiddenRows(Segment segment, List<Segment> clearing) {
+    long spacing = Math.max(1, segment.rowCount / SAMPLED_ROWS);
+    Slice name = new Slice();
+    Slice scratch = new Slice();
+    long passed = 0;
+    long hidden = 0;
+    for (Segment.Graph graph : segment.graphs) {
+      long samples = (passed + graph.rows()) / spacing - passed / spacing;
+      passed += graph.rows();
+      if (samples > 0) {
+        segment.read(graph.ordinal(), name);
+        if (clearing.stream()
+            .anyMatch(
+                newer ->
+                    newer.clears(
+                        newer.find(
+                            name.hash(), name.array(), name.offset(), name.length(), scratch)))) {
+          hidden += samples * spacing;
+        }
+      }
+    }
+    return hidden;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.Set;
@@ -88,12 +89,24 @@ public final class LoopWatch {
   }
 
   private void report() {
+    ThreadInfo held = THREADS.getThreadInfo(thread.threadId(), FRAMES);
+    if (held == null) {
+      return;
+    }
+    ThreadInfo owner =
+        held.getLockOwnerId() < 0 ? null : THREADS.getThreadInfo(held.getLockOwnerId(), FRAMES);
     String hold =
-        Arrays.stream(thread.getStackTrace())
-            .limit(FRAMES)
-            .map(frame -> "\n\tat " + frame)
-            .collect(Collectors.joining("", thread.getName() + " has been held for a second", ""));
+        thread.getName()
+            + " has been held for a second"
+            + stackOf(held)
+            + (owner == null ? "" : "\nby the lock of " + owner.getThreadName() + stackOf(owner));
     LOG.warn(hold);
     LISTENERS.forEach(listener -> listener.accept(hold));
+  }
+
+  private static String stackOf(ThreadInfo thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .map(frame -> "\n\tat " + frame)
+        .collect(Collectors.joining());
   }
 }

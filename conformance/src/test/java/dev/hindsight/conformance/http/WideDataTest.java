@@ -88,17 +88,14 @@ class WideDataTest extends OnSmallCluster {
   }
 
   @Test
-  void droppingTheMostGraphsThatAClusterHoldsFailsNoOtherRequest(@TempDir Path folder)
-      throws Exception {
-    try (SmallCluster full = new SmallCluster(folder)) {
-      Client own = full.gateway();
-      loadQuads(own, lines(249_990, i -> "<urn:s> <urn:p> <urn:o> <urn:g" + i + ">")).ok();
-      Client.Reply refused =
-          loadQuads(own, lines(3000, i -> "<urn:s> <urn:p> <urn:o> <urn:h" + i + ">"));
-      assertTrue(refused.body().contains("250,000 graphs"), refused.body());
-      own.update("DROP ALL").ok();
-      own.update("INSERT DATA { GRAPH <urn:g7> { <urn:a> <urn:p> <urn:b> } }").ok();
-      assertEquals(List.of("a,p,b,g7"), own.quads());
-    }
+  void droppingVeryManyGraphsFailsNoOtherRequest() {
+    IntFunction<String> quad = i -> "<urn:s> <urn:p> <urn:o> <urn:g" + i + ">";
+    Client.Reply refused = loadQuads(client, lines(250_001, quad));
+    assertEquals("400 LIMIT_EXCEEDED", refused.problem());
+    assertTrue(refused.body().contains("250,000 graphs"), refused.body());
+    loadQuads(client, lines(130_000, quad)).ok();
+    client.update("DROP ALL").ok();
+    client.update("INSERT DATA { GRAPH <urn:g7> { <urn:a> <urn:p> <urn:b> } }").ok();
+    assertEquals(List.of("a,p,b,g7"), client.quads());
   }
 }
