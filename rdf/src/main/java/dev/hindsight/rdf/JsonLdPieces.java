@@ -31,7 +31,7 @@ final class JsonLdPieces {
   private static final int BYTES_PER_TOKEN = 600;
   private static final int BYTES_PER_CHARACTER = 8;
   private static final long PIECE_BYTES = 16 << 20;
-  private static final int MOST_KIB = (int) (Runtime.getRuntime().maxMemory() / 4 >> 10);
+  private static final int MOST_KIB = (int) ((Runtime.getRuntime().maxMemory() / 4) >> 10);
 
   /** The memory of all pieces in this process. */
   private static final Semaphore KIB = new Semaphore(MOST_KIB, true);
