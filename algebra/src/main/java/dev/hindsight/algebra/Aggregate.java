@@ -16,6 +16,11 @@ public record Aggregate(
     boolean star,
     List<Expression> arguments,
     String separator) {
+  /** The same function of other arguments, into another slot. */
+  public Aggregate with(int otherSlot, List<Expression> otherArguments) {
+    return new Aggregate(otherSlot, kind, distinct, star, otherArguments, separator);
+  }
+
   /** The set functions of SPARQL 1.1, and then Jena's. */
   public enum Kind {
     COUNT,

@@ -11,6 +11,37 @@ import java.util.Map;
  * Closure}s.
  */
 public sealed interface Algebra {
+  /** The patterns whose solutions it works on, from the left. */
+  default List<Algebra> operands() {
+    return switch (this) {
+      case Triple _, Closure _, Values _, Service _ -> List.of();
+      case Join it -> it.inputs;
+      case Union it -> it.inputs;
+      case LeftJoin it -> List.of(it.left, it.right);
+      case Minus it -> List.of(it.left, it.right);
+      case Filter it -> List.of(it.input);
+      case Extend it -> List.of(it.input);
+      case Graph it -> List.of(it.input);
+      case Group it -> List.of(it.input);
+      case Order it -> List.of(it.input);
+      case Project it -> List.of(it.input);
+      case Distinct it -> List.of(it.input);
+      case Window it -> List.of(it.input);
+    };
+  }
+
+  /** The expressions that it evaluates itself. */
+  default List<Expression> expressions() {
+    return switch (this) {
+      case LeftJoin it -> it.conditions;
+      case Filter it -> it.conditions;
+      case Extend it -> List.of(it.value);
+      case Order it -> it.keys.stream().map(SortKey::value).toList();
+      case Group it -> it.aggregates.stream().flatMap(each -> each.arguments().stream()).toList();
+      default -> List.of();
+    };
+  }
+
   /** A triple pattern in the active graph. */
   record Triple(Operand subject, Operand predicate, Operand object) implements Algebra {}
 

@@ -15,9 +15,9 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    Explored graph = run.local(this, Explored::new);
+    Explored graph = run.local(this, () -> new Explored(1 + plan.carried().length));
     int[] starts = new int[input.size()];
-    int[][] startColumn = input.columns(new int[] {plan.start()});
+    int[][] startColumn = input.columns(node(plan.start()));
     Arrays.setAll(starts, row -> graph.node(startColumn, row));
     explore(run, graph, starts, input.columns().length);
 
@@ -27,8 +27,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
             input,
             0,
             sink,
-            (output, nodes, count) ->
-                output.with(plan.end(), Batch.gather(graph.nodes.column(0), nodes, count)));
+            (output, nodes, count) -> graph.bind(output, node(plan.end()), nodes, count));
     for (int row = 0; row < starts.length; row++) {
       int reached = graph.walk(run, starts[row], plan.reflexive(), plan.transitive());
       run.passed(reached);
@@ -44,6 +43,14 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
     return pairs.flush();
   }
 
+  /** The slots that make up a node: that of its term, and those that a walk carries. */
+  private int[] node(int slot) {
+    int[] slots = new int[1 + plan.carried().length];
+    slots[0] = slot;
+    System.arraycopy(plan.carried(), 0, slots, 1, plan.carried().length);
+    return slots;
+  }
+
   private void explore(Run run, Explored graph, int[] starts, int slots) {
     int[] frontier = graph.claim(IntStream.of(starts));
     while (frontier.length > 0) {
@@ -51,18 +58,21 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
       run.reserve((long) NODE_BYTES * frontier.length);
       for (int first = 0; first < frontier.length; first += run.batchRows()) {
         int size = Math.min(run.batchRows(), frontier.length - first);
-        int[][] columns = new int[slots][];
-        columns[plan.from()] =
-            Batch.gather(
-                graph.nodes.column(0), Arrays.copyOfRange(frontier, first, first + size), size);
+        int[] nodes = Arrays.copyOfRange(frontier, first, first + size);
         step.run(
             run,
-            new Batch(columns, size),
+            graph.bind(new Batch(new int[slots][], size), node(plan.from()), nodes, size),
             found -> {
-              int[][] from = found.columns(new int[] {plan.from()});
-              int[][] to = found.columns(new int[] {plan.to()});
+              int[][] from = found.columns(node(plan.from()));
+              int[][] to = found.columns(node(plan.to()));
               for (int row = 0; row < found.size(); row++) {
                 graph.link(graph.node(from, row), graph.node(to, row));
+              }
+              if (from.length > 1) {
+                graph.linkOpenStarts(
+                    found.only(new int[] {plan.from()}).columns(node(plan.from())),
+                    to,
+                    found.size());
               }
               run.reserve((long) EDGE_BYTES * found.size());
               return true;
@@ -77,7 +87,7 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
 
   /** The part of the graph seen so far. Nodes are numbered densely, and edges from 1. */
   private static final class Explored {
-    final TupleSet nodes = new TupleSet(1);
+    final TupleSet nodes;
     final BitSet expanded = new BitSet();
     int[] lastEdge = new int[16];
     int[] visited = new int[16];
@@ -86,6 +96,28 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
     int[] previousEdge = new int[16];
     int edges = 1;
     int walks;
+
+    Explored(int width) {
+      nodes = new TupleSet(width);
+    }
+
+    Batch bind(Batch batch, int[] slots, int[] numbers, int count) {
+      Batch bound = batch;
+      for (int i = 0; i < slots.length; i++) {
+        bound = bound.with(slots[i], Batch.gather(nodes.column(i), numbers, count));
+      }
+      return bound;
+    }
+
+    /** A start whose carried slots are unbound has the edges of its term with any values there. */
+    void linkOpenStarts(int[][] open, int[][] to, int count) {
+      for (int row = 0; row < count; row++) {
+        int start = nodes.find(open, row);
+        if (start >= 0) {
+          link(start, node(to, row));
+        }
+      }
+    }
 
     int node(int[][] column, int row) {
       int node = nodes.add(column, row);

@@ -33,6 +33,8 @@ public final class Operators {
       case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
       case Plan.ForEach(var slot, var parameter, var body) ->
           forEach(slot, parameter, compile(body));
+      case Plan.Seeded(var body, var keys, var slots) ->
+          new SeededOperator(compile(body), keys, slots);
       case Plan.Correlated(var body, var keys, var slots) ->
           new CorrelatedOperator(compile(body), keys, slots);
       case Plan.Group group -> new GroupOperator(group);

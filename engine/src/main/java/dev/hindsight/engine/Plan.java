@@ -86,9 +86,21 @@ public sealed interface Plan {
   /** SPARQL's MINUS in general, for operands with no variable that both always bind. */
   record Minus(Plan right, int[] slots) implements Plan {}
 
-  /** Binds {@code end} to each term that repeating a step reaches from a bound {@code start}. */
+  /**
+   * Binds {@code end} to each term that repeating a step reaches from a bound {@code start}.
+   *
+   * @param carried slots that all steps of one walk bind alike, such as a graph's. They may start
+   *     unbound unless the walk is reflexive.
+   */
   record Closure(
-      int start, int end, Plan step, int from, int to, boolean reflexive, boolean transitive)
+      int start,
+      int end,
+      Plan step,
+      int from,
+      int to,
+      boolean reflexive,
+      boolean transitive,
+      int[] carried)
       implements Plan {}
 
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
@@ -99,6 +111,12 @@ public sealed interface Plan {
    * joins the {@code slots} of its solutions to the rows with that tuple.
    */
   record Correlated(Plan body, int[] keys, int[] slots) implements Plan {}
+
+  /**
+   * Runs a plan on rows that bind only {@code keys}, one for each distinct tuple of them, and joins
+   * the {@code slots} of its solutions to the input. The keys are among those slots.
+   */
+  record Seeded(Plan body, int[] keys, int[] slots) implements Plan {}
 
   /** This and the next three see all solutions of their input, so they run on one row at a time. */
   record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}

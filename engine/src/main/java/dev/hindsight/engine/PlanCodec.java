@@ -42,7 +42,8 @@ public final class PlanCodec {
               .number(closure.from())
               .number(closure.to())
               .bool(closure.reflexive())
-              .bool(closure.transitive());
+              .bool(closure.transitive())
+              .ints(closure.carried());
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Group(var input, var keys, var aggregates) ->
@@ -55,6 +56,8 @@ public final class PlanCodec {
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
+      case Plan.Seeded(var body, var keys, var slots) ->
+          write(out.number(20), body).ints(keys).ints(slots);
       case Plan.Correlated(var body, var keys, var slots) ->
           write(out.number(17), body).ints(keys).ints(slots);
 
@@ -104,7 +107,8 @@ public final class PlanCodec {
               in.natural(),
               in.natural(),
               in.bool(),
-              in.bool());
+              in.bool(),
+              in.ints());
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
@@ -115,6 +119,7 @@ public final class PlanCodec {
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> count(child.get(), in.natural());
+      case 20 -> new Plan.Seeded(child.get(), in.ints(), in.ints());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
 
       case 19 ->

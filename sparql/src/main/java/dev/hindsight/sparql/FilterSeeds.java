@@ -117,6 +117,12 @@ final class FilterSeeds {
       case Algebra.Minus it -> alwaysBinds(it.left(), variable);
       case Algebra.Filter it -> alwaysBinds(it.input(), variable);
       case Algebra.Extend it -> alwaysBinds(it.input(), variable);
+      case Algebra.Distinct it -> alwaysBinds(it.input(), variable);
+      case Algebra.Order it -> alwaysBinds(it.input(), variable);
+      case Algebra.Project it ->
+          it.slots().contains(variable.slot()) && alwaysBinds(it.input(), variable);
+      case Algebra.Group it ->
+          it.keys().contains(variable.slot()) && alwaysBinds(it.input(), variable);
       default -> false;
     };
   }

@@ -71,9 +71,9 @@ final class Modifiers {
 
   private static Algebra having(Algebra input, Query query, Names names) {
     Expressions tests = new Expressions(names);
-    return tests.filter(
-        input,
-        query.getHavingExprs().stream().flatMap(test -> tests.conjuncts(test).stream()).toList());
+    List<Expression> conditions = new ArrayList<>();
+    query.getHavingExprs().forEach(test -> conditions.addAll(tests.conjuncts(test)));
+    return tests.filter(new FilterSeeds(names).seed(input, conditions), conditions);
   }
 
   private static Algebra withValues(Algebra input, Query query, Names names) {

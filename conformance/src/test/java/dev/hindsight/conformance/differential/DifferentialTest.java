@@ -43,6 +43,8 @@ class DifferentialTest {
   /** More queries for each world that the other engines are not asked about. */
   private static final int CORRELATED_PER_WORLD = 30;
 
+  private static final int REWRITTEN_PER_WORLD = Integer.getInteger("rewritten", 20);
+
   private static final int PLANS_PER_QUERY = 2;
 
   /** Every sixth seed has another world, of dates and durations, whose seed is this much higher. */
@@ -129,10 +131,16 @@ class DifferentialTest {
       for (int store = 0; seed < 0 && store < shards.length; store++) {
         federation.mirror(store, (store + 1) % shards.length);
       }
-      int queries = QUERIES_PER_WORLD + (world.isPlain() ? 0 : CORRELATED_PER_WORLD);
+      int queries =
+          QUERIES_PER_WORLD + (world.isPlain() ? 0 : CORRELATED_PER_WORLD + REWRITTEN_PER_WORLD);
       for (int i = 0; i < queries && failures.size() < 500; i++) {
         RandomQuery source = new RandomQuery(random, world);
-        RandomQuery.Drawn query = i < QUERIES_PER_WORLD ? source.draw() : source.drawCorrelated();
+        RandomQuery.Drawn query =
+            i < QUERIES_PER_WORLD
+                ? source.draw()
+                : i < QUERIES_PER_WORLD + CORRELATED_PER_WORLD
+                    ? source.drawCorrelated()
+                    : source.drawRewritten();
         String where =
             "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
         check(federation, world, query, new SplittableRandom(random.nextLong()), where);

@@ -87,6 +87,24 @@ final class RandomQuery {
         false);
   }
 
+  /**
+   * A body under GRAPH with a variable, or a subquery that bindings can reach. Both are rewritten.
+   */
+  Drawn drawRewritten() {
+    budget = 1 + random.nextInt(5);
+    String before = oneIn(2) ? triple() : oneIn(2) ? values() : "";
+    String body = oneIn(3) ? "{ " + select() + " }" : group();
+    String where =
+        switch (random.nextInt(6)) {
+          case 0 -> before + " GRAPH ?g " + body + " VALUES ?g { :g0 :g2 UNDEF }";
+          case 1 ->
+              before + pick(" OPTIONAL ", " FILTER EXISTS ") + "{ GRAPH ?g " + unassigning() + " }";
+          case 2 -> before + pick(" ", " OPTIONAL ") + "{ " + select() + " }";
+          default -> before + " GRAPH " + (oneIn(6) ? variable() : "?g") + " " + body;
+        };
+    return new Drawn("SELECT ?a ?b ?c ?d ?e ?g ?z0 ?z1", "", " WHERE { " + where + " }", false);
+  }
+
   private String select() {
     List<String> outer = scope;
     scope = new ArrayList<>();
@@ -228,6 +246,11 @@ final class RandomQuery {
       }
       default -> triple();
     };
+  }
+
+  private String unassigning() {
+    inExists = true;
+    return group();
   }
 
   /** A group whose variables do not come into scope. */

@@ -4,10 +4,6 @@ package dev.hindsight.query.plan;
 record Bound(Slots certain, Slots possible, boolean unit) {
   static final Bound NOTHING = new Bound(Slots.NONE, Slots.NONE, true);
 
-  static Bound only(int slot) {
-    return new Bound(Slots.NONE.with(slot), Slots.NONE.with(slot), false);
-  }
-
   Bound after(Item item) {
     return new Bound(
         certain.plus(item.variables().certain()),

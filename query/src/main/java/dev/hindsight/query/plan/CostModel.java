@@ -206,6 +206,17 @@ final class CostModel {
         Partial inner = planner.apply(each.body(), flow);
         yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
       }
+      case Operation.Subquery subquery when !subquery.seeded(method, flow.certain()).isEmpty() -> {
+        Slots seeds = subquery.seeded(method, flow.certain());
+        double keys = Math.max(flow.distinct(seeds), Double.MIN_NORMAL);
+        Partial inner =
+            planner.apply(subquery.body(), new Flow(keys, seeds, seeds, flow.origins()));
+        yield new Effect(
+            modified(subquery, inner.flow()) / entryRows(inner),
+            cost(inner, keys),
+            true,
+            List.of(inner));
+      }
       case Operation.Subquery subquery -> {
         Slots substituted = subquery.substituted();
         Partial inner =

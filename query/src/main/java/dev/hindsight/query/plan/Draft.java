@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,16 @@ final class Draft {
   /** Adds an operand of a join. */
   void add(Operation operation, Variables variables) {
     append(operation, variables, Slots.NONE, Slots.NONE, Slots.NONE);
+  }
+
+  /** Adds an operand of a join that can run only once some variables are bound. */
+  void addNeeding(Operation operation, Variables variables, Slots needs) {
+    append(operation, variables, needs, Slots.NONE, Slots.NONE);
+  }
+
+  /** Whether an item so far binds the variable in every row. */
+  boolean binds(Operand variable) {
+    return items.stream().anyMatch(item -> item.variables().certain().has(variable));
   }
 
   /** Adds what works on a left operand: a filter, OPTIONAL, MINUS or BIND. */

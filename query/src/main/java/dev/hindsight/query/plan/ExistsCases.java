@@ -79,8 +79,13 @@ final class ExistsCases {
                 && conditions.stream().noneMatch(Expression::hasExists)
             ? input
             : algebra;
-    return body instanceof Algebra.Triple
-        || (body instanceof Algebra.Join(var inputs)
-            && inputs.stream().allMatch(Algebra.Triple.class::isInstance));
+    return isTriples(body);
+  }
+
+  private static boolean isTriples(Algebra algebra) {
+    return algebra instanceof Algebra.Triple
+        || algebra instanceof Algebra.Graph(_, Algebra.Triple _)
+        || (algebra instanceof Algebra.Join(var inputs)
+            && inputs.stream().allMatch(ExistsCases::isTriples));
   }
 }

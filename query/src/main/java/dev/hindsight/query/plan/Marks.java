@@ -27,8 +27,7 @@ record Marks(Numbering numbering, BiConsumer<Integer, Expression.Exists> listene
   }
 
   Aggregate lower(Aggregate it) {
-    return new Aggregate(
-        it.slot(), it.kind(), it.distinct(), it.star(), lower(it.arguments()), it.separator());
+    return it.with(it.slot(), lower(it.arguments()));
   }
 
   private List<Expression> lower(List<Expression> expressions) {

@@ -11,22 +11,14 @@ import java.util.List;
 final class Modifiers {
   private Modifiers() {}
 
-  static Algebra input(Algebra modifier) {
-    return switch (modifier) {
-      case Algebra.Window it -> it.input();
-      case Algebra.Distinct it -> it.input();
-      case Algebra.Project it -> it.input();
-      default -> throw new IllegalArgumentException("it reads values: " + modifier);
-    };
+  static List<Expression> expressions(Algebra modifier) {
+    return modifier.expressions();
   }
 
-  static List<Expression> expressions(Algebra modifier) {
-    return switch (modifier) {
-      case Algebra.Order(_, var keys) -> keys.stream().map(Algebra.SortKey::value).toList();
-      case Algebra.Group(_, _, var aggregates) ->
-          aggregates.stream().flatMap(each -> each.arguments().stream()).toList();
-      default -> List.of();
-    };
+  static boolean areDeterministic(List<Algebra> modifiers) {
+    return modifiers.stream()
+        .flatMap(modifier -> modifier.expressions().stream())
+        .allMatch(Evaluator::isDeterministic);
   }
 
   /** The demand on a modifier's input, given that on its output. */

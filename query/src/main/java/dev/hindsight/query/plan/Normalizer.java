@@ -8,7 +8,10 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows. If
@@ -16,7 +19,10 @@ import java.util.List;
  * the operand becomes a block of its own that hides them.
  */
 final class Normalizer {
+  private static final Algebra NOTHING = new Algebra.Join(List.of());
+
   private final Variables.Analysis analysis = new Variables.Analysis();
+  private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Numbering numbering;
   private final ExistsCases existsCases;
 
@@ -44,7 +50,7 @@ final class Normalizer {
           draft.add(
               new Pattern(subject, predicate, object, context.graph()),
               variables.join(Variables.bound(Slots.of(context.graph()))));
-      case Algebra.Closure closure -> draft.add(walk(closure, context), variables);
+      case Algebra.Closure closure -> walk(draft, closure, context);
       case Algebra.Join(var inputs) -> {
         Slots earlier = outside;
         for (Algebra input : inputs) {
@@ -67,6 +73,9 @@ final class Normalizer {
               new Operation.Service(service),
               variables,
               Slots.of(service.endpoint()).plus(variables.possible()));
+      case Algebra.Graph(Operand.Variable name, var input)
+          when !graphLeaves.contains(algebra) && !isConjunctive(input, name) ->
+          flatten(draft, inColumn(name, input, context), outside, context);
       case Algebra.Graph(var name, var input) -> graph(draft, name, input, outside, context);
       case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) ->
           flatten(draft, input, outside, context);
@@ -203,15 +212,21 @@ final class Normalizer {
         .lower(expression);
   }
 
+  private Algebra inColumn(Operand.Variable graph, Algebra input, Context context) {
+    return new GraphColumn(numbering, analysis, graphLeaves, graph, context.substituted())
+        .rewrite(input);
+  }
+
   private void graph(Draft draft, Operand name, Algebra input, Slots outside, Context context) {
     boolean fixed = !(name instanceof Operand.Variable);
-    if ((fixed && matchesTriple(input)) || isConjunctive(input, name)) {
+    if ((fixed ? matchesTriple(input) : input instanceof Algebra.Closure)
+        || isConjunctive(input, name)) {
       flatten(draft, input, outside, context.inGraph(name));
       return;
     }
     // Otherwise the body runs in each graph that exists, which is each that holds a triple.
     Variables named = Variables.bound(Slots.of(name));
-    if (name instanceof Operand.Variable(int slot)) {
+    if (name instanceof Operand.Variable(int slot) && !draft.binds(name)) {
       draft.add(new Operation.GraphNames(slot), named);
     }
     Block anyTriple =
@@ -222,7 +237,7 @@ final class Normalizer {
         new Operation.Exists(anyTriple, numbering.variable().slot(), true),
         Variables.reading(named.certain()),
         named);
-    if (name instanceof Operand.Variable(int slot)) {
+    if (name instanceof Operand.Variable(int slot) && !input.equals(NOTHING)) {
       int parameter = numbering.parameter();
       Block body = block(input, context.inGraph(new Operand.Parameter(parameter)));
       draft.addDependent(
@@ -244,7 +259,7 @@ final class Normalizer {
         || rest[0] instanceof Algebra.Distinct
         || rest[0] instanceof Algebra.Project) {
       modifiers.add(rest[0]);
-      rest[0] = Modifiers.input(rest[0]);
+      rest[0] = rest[0].operands().getFirst();
     }
     if (rest[0] instanceof Algebra.Order(var input, var keys)) {
       rest[0] = input;
@@ -259,10 +274,18 @@ final class Normalizer {
   private Operation subquery(
       Algebra whole, Algebra body, List<Algebra> modifiers, Context context) {
     Slots substituted = context.substituted().and(analysis.of(whole).mentioned());
-    return new Operation.Subquery(block(body, context.apart(substituted)), modifiers, substituted);
+    Block rows = block(body, context.apart(substituted));
+    // Which rows a LIMIT keeps depends on all the others.
+    boolean seedable =
+        substituted.isEmpty()
+            && rows.repeatable()
+            && Modifiers.areDeterministic(modifiers)
+            && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
+    return new Operation.Subquery(
+        rows, modifiers, substituted, seedable ? analysis.of(whole).certain() : Slots.NONE);
   }
 
-  private Operation walk(Algebra.Closure closure, Context context) {
+  private void walk(Draft draft, Algebra.Closure closure, Context context) {
     Slots ends = Slots.NONE.with(closure.from()).with(closure.to());
     Operand from = new Operand.Variable(closure.from());
     Algebra nodes =
@@ -270,14 +293,23 @@ final class Normalizer {
             List.of(
                 new Algebra.Triple(from, numbering.variable(), numbering.variable()),
                 new Algebra.Triple(numbering.variable(), numbering.variable(), from)));
-    Algebra nothing = new Algebra.Join(List.of());
+    Algebra step = closure.step();
     Context apart = context.apart(Slots.NONE);
-    return new Operation.Walk(
-        closure,
-        block(closure.step(), apart.knowing(ends)),
-        block(closure.reflexive() ? nodes : closure.step(), apart),
-        block(closure.reflexive() ? nodes : nothing, apart),
-        context.nodes());
+    if (context.graph() instanceof Operand.Variable graph) {
+      step = inColumn(graph, step, apart);
+      nodes = inColumn(graph, nodes, apart);
+    }
+    Slots graph = Slots.of(context.graph());
+    draft.addNeeding(
+        new Operation.Walk(
+            closure,
+            block(step, apart.knowing(ends)),
+            block(closure.reflexive() ? nodes : step, apart),
+            block(closure.reflexive() ? nodes : NOTHING, apart),
+            context.nodes(),
+            graph),
+        analysis.of(closure).join(Variables.bound(graph)),
+        GraphColumn.findsItsGraph(closure, context.substituted()) ? Slots.NONE : graph);
   }
 
   /** Whether every solution needs a triple, so that it proves that its graph exists. */

@@ -28,8 +28,10 @@ sealed interface Operation
    * @param membership for a walk of no steps between variables: matches if {@code from} is in the
    *     graph
    * @param nodes variables that need no such check
+   * @param graph the variable that holds the graph, which each step keeps to; none if it is fixed
    */
-  record Walk(Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes)
+  record Walk(
+      Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes, Slots graph)
       implements Operation {
     boolean checks(Operand start) {
       return closure.reflexive()
@@ -61,8 +63,21 @@ sealed interface Operation
    *
    * @param modifiers from the outermost in; their inputs mean nothing
    * @param substituted what it reads of an enclosing EXISTS. It runs once for each of their values.
+   * @param seeds variables whose values it may be given, since that only leaves out solutions that
+   *     would not join
    */
-  record Subquery(Block body, List<Algebra> modifiers, Slots substituted) implements Operation {}
+  record Subquery(Block body, List<Algebra> modifiers, Slots substituted, Slots seeds)
+      implements Operation {
+    /** The variables that go into it by a method. {@code FETCH} runs it apart. */
+    Slots seeded(Choices.Method method, Slots bound) {
+      return method == Choices.Method.BIND ? seeds.and(bound) : Slots.NONE;
+    }
+
+    /** The same with these variables bound when its body starts. */
+    Subquery given(Slots slots) {
+      return new Subquery(body, modifiers, slots, Slots.NONE);
+    }
+  }
 
   record Service(Algebra.Service service) implements Operation {}
 

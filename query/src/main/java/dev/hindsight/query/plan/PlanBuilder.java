@@ -226,7 +226,7 @@ public final class PlanBuilder {
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
-      case Operation.Walk walk -> walk(walk, method);
+      case Operation.Walk walk -> walk(walk, method, bound);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
@@ -253,6 +253,14 @@ public final class PlanBuilder {
       }
       case Operation.Subquery subquery -> {
         Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
+        Slots seeds = subquery.seeded(method, bound.certain());
+        if (!seeds.isEmpty()) {
+          yield new Plan.Seeded(
+              subquery(
+                  subquery.given(seeds), 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+              seeds.toArray(),
+              visible.toArray());
+        }
         if (!subquery.substituted().isEmpty()) {
           yield new Plan.Correlated(
               subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
@@ -273,7 +281,10 @@ public final class PlanBuilder {
           new Plan.External(
               leaves.service(
                   service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
-      case Operation.GraphNames(int slot) -> new Plan.External(leaves.graphNames(slot));
+      case Operation.GraphNames(int slot) ->
+          bound.certain().has(slot)
+              ? new Plan.Sequence(List.of())
+              : new Plan.External(leaves.graphNames(slot));
       case Operation.PerGraph(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, block(body, many, all));
     };
@@ -333,42 +344,51 @@ public final class PlanBuilder {
     return reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
   }
 
-  private Plan walk(Operation.Walk walk, Choices.Method method) {
+  private Plan walk(Operation.Walk walk, Choices.Method method, Bound bound) {
     Algebra.Closure path = Walks.oriented(walk, method);
     int start = slots++;
     int end = slots++;
     int from = walk.closure().from();
     Operand.Variable origin = new Operand.Variable(from);
     List<Plan.Stage> stages = new ArrayList<>();
+    Slots known = walk.graph().and(bound.certain());
+    Slots node = walk.graph().with(from);
     if (method == Choices.Method.FETCH) {
-      Plan starts =
-          new Plan.Distinct(
-              block(walk.starts(), Bound.NOTHING, Demand.all(Slots.of(origin), true)),
-              new int[] {from});
-      stages.add(uncounted(new Plan.HashJoin(starts, new int[] {from})));
+      stages.add(uncounted(distinctJoin(walk.starts(), known, node)));
       stages.add(
           uncounted(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
     } else if (walk.checks(path.subject())) {
       stages.add(uncounted(new Plan.Bind(from, path.subject())));
-      stages.add(
-          uncounted(
-              exists(
-                  block(walk.membership(), Bound.only(from), Demand.all(Slots.NONE, true)),
+      Plan member =
+          known.equals(walk.graph())
+              ? exists(
+                  block(
+                      walk.membership(),
+                      new Bound(node, node, false),
+                      Demand.all(Slots.NONE, true)),
                   slots++,
-                  true),
-              from));
+                  true)
+              : distinctJoin(walk.membership(), Slots.of(origin), node);
+      stages.add(uncounted(member, from));
     }
     stages.add(uncounted(new Plan.Bind(start, noted(path.subject()))));
     stages.add(uncounted(new Plan.Bind(end, noted(path.object()))));
     Plan step =
         block(
             walk.step(),
-            Bound.only(path.from()),
-            Demand.all(Slots.NONE.with(path.from()).with(path.to()), true));
+            new Bound(known.with(path.from()), walk.graph().with(path.from()), false),
+            Demand.all(walk.graph().with(path.from()).with(path.to()), true));
     stages.add(
         uncounted(
             new Plan.Closure(
-                start, end, step, path.from(), path.to(), path.reflexive(), path.transitive()),
+                start,
+                end,
+                step,
+                path.from(),
+                path.to(),
+                path.reflexive(),
+                path.transitive(),
+                walk.graph().toArray()),
             start));
     stages.add(
         uncounted(
@@ -377,6 +397,17 @@ public final class PlanBuilder {
                 : new Plan.Sequence(List.of()),
             end));
     return new Plan.Sequence(stages);
+  }
+
+  /** Joins the distinct values that a block gives some slots, when it is given some of them. */
+  private Plan distinctJoin(Block block, Slots given, Slots wanted) {
+    Plan rows =
+        new Plan.Distinct(
+            block(block, new Bound(given, given, given.isEmpty()), Demand.all(wanted, true)),
+            wanted.toArray());
+    return given.isEmpty()
+        ? new Plan.HashJoin(rows, wanted.toArray())
+        : new Plan.Seeded(rows, given.toArray(), wanted.toArray());
   }
 
   private Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {

@@ -112,6 +112,8 @@ public final class Planner {
           List.of(Choices.Method.values());
       case Pattern pattern when possible.has(pattern.subject()) || possible.has(pattern.object()) ->
           List.of(Choices.Method.BIND, Choices.Method.FETCH);
+      case Operation.Subquery subquery when certain.meets(subquery.seeds()) ->
+          List.of(Choices.Method.BIND, Choices.Method.FETCH);
       default -> List.of(Choices.Method.BIND);
     };
   }
@@ -136,7 +138,8 @@ public final class Planner {
             case BIND_OBJECT -> bound.minus(Slots.of(pattern.subject()));
             case FETCH -> bound.minus(Slots.of(pattern.subject(), pattern.object()));
           };
-      case Operation.Subquery subquery -> subquery.substituted();
+      case Operation.Subquery subquery ->
+          subquery.substituted().plus(subquery.seeded(method, possible));
       case Operation.Values _, Operation.Minus _ -> Slots.NONE;
       default -> bound;
     };

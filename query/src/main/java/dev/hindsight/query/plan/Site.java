@@ -1,7 +1,6 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.functions.Evaluator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,11 +80,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
           case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
           case Operation.Subquery subquery ->
               canTravel(subquery.body(), Slots.NONE)
-                  && subquery.modifiers().stream()
-                      .allMatch(
-                          modifier ->
-                              Modifiers.expressions(modifier).stream()
-                                  .allMatch(Evaluator::isDeterministic));
+                  && Modifiers.areDeterministic(subquery.modifiers());
           case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
           default ->
               item.operation().blocks().stream()
