@@ -14,7 +14,7 @@ public sealed interface Algebra {
   /** The patterns whose solutions it works on, from the left. */
   default List<Algebra> operands() {
     return switch (this) {
-      case Triple _, Closure _, Values _, Service _ -> List.of();
+      case Triple _, Closure _, Values _, Table _, Service _ -> List.of();
       case Join it -> it.inputs;
       case Union it -> it.inputs;
       case LeftJoin it -> List.of(it.left, it.right);
@@ -78,6 +78,16 @@ public sealed interface Algebra {
 
   /** Inline data. A cell is a constant or a parameter; a variable there means {@code UNDEF}. */
   record Values(List<Integer> slots, List<List<Operand>> rows) implements Algebra {}
+
+  /**
+   * Inline data too long for a parameter in each cell.
+   *
+   * @param total the slots that no row leaves UNDEF
+   * @param rows a parameter that holds {@link PackedRows}
+   * @param size their number, up to the next power of two
+   */
+  record Table(List<Integer> slots, List<Integer> total, Operand rows, int size)
+      implements Algebra {}
 
   record Graph(Operand name, Algebra input) implements Algebra {}
 

@@ -12,7 +12,7 @@ public enum SizeLimit {
   JOINED(4096, "patterns and filters in one group, or too many large groups"),
   STEPS(65_536, "patterns, filters, branches or sort keys"),
   /** What a replica makes room for. */
-  SENT_CONSTANTS(1 << 20, "constants, counting the rows of VALUES to the next power of two");
+  SENT_CONSTANTS(1 << 20, "constants outside long VALUES");
 
   private final int most;
   private final String counted;

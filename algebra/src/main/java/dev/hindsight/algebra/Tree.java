@@ -43,7 +43,8 @@ record Tree(Tag tag, long number, byte[] bytes, List<Tree> children) {
     ORDER,
     PROJECT,
     DISTINCT,
-    WINDOW;
+    WINDOW,
+    TABLE;
 
     private static final Tag[] ALL = values();
   }

@@ -58,6 +58,12 @@ final class TreeReader {
       case VALUES ->
           new Algebra.Values(
               each(first, this::slot), each(it.child(1), row -> each(row, this::operand)));
+      case TABLE ->
+          new Algebra.Table(
+              each(first, this::slot),
+              each(it.child(1), this::slot),
+              operand(it.child(2)),
+              (int) it.child(3).number());
       case GRAPH -> new Algebra.Graph(operand(first), pattern(it.child(1)));
       case SERVICE -> {
         Map<String, Integer> variables = new TreeMap<>();

@@ -46,6 +46,13 @@ final class TreeWriter {
               Tag.VALUES,
               slots(Tag.LIST, it.slots()),
               each(Tag.LIST, it.rows(), TreeWriter::values));
+      case Algebra.Table it ->
+          Tree.of(
+              Tag.TABLE,
+              slots(Tag.LIST, it.slots()),
+              slots(Tag.LIST, it.total()),
+              value(it.rows()),
+              Tree.leaf(Tag.NUMBER, it.size()));
       case Algebra.Graph it -> Tree.of(Tag.GRAPH, value(it.name()), pattern(it.input()));
       case Algebra.Service it -> service(it);
       case Algebra.Group it ->

@@ -6,6 +6,9 @@ import java.util.Arrays;
 public final class TermTable implements Terms {
   private static final int MAX_SPARE_BYTES = 128 << 10;
 
+  /** With more, clearing takes long, and would keep much memory that nothing accounts for. */
+  private static final int MAX_CLEARED_TERMS = 1 << 18;
+
   public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
 
   private byte[] arena = new byte[1024];
@@ -62,6 +65,13 @@ public final class TermTable implements Terms {
 
   /** Forgets every term but the first {@code kept}. Their ids will be given out again. */
   public void truncate(int kept) {
+    if (kept == 0 && size > MAX_CLEARED_TERMS) {
+      arena = new byte[1024];
+      ends = new int[32];
+      hashes = new long[32];
+      buckets = new int[64];
+      size = 0;
+    }
     int mask = buckets.length - 1;
     // Newest first: no older term's probe sequence passes over a newer term's bucket.
     for (; size > kept; size--) {

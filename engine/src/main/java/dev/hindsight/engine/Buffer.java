@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Joins small batches into full ones, since each batch may cost a round trip further on. */
-final class Buffer implements Sink {
+final class Buffer implements Sink, Holder {
   private final Run run;
   private final Sink sink;
   private final List<Batch> held = new ArrayList<>(2);
   private int rows;
+  private boolean wanted = true;
 
   Buffer(Run run, Sink sink) {
     this.run = run;
@@ -19,17 +20,28 @@ final class Buffer implements Sink {
   public boolean accept(Batch batch) {
     held.add(batch);
     rows += batch.size();
-    return rows < run.batchRows() || flush();
+    return wanted && (rows < run.batchRows() || flush());
   }
 
   boolean flush() {
-    if (held.isEmpty()) {
-      return true;
+    if (held.isEmpty() || !wanted) {
+      return wanted;
     }
     Batch all = concatenate(held);
     held.clear();
     rows = 0;
-    return sink.accept(all);
+    wanted = sink.accept(all);
+    return wanted;
+  }
+
+  @Override
+  public void giveUpIds() {
+    flush();
+  }
+
+  @Override
+  public boolean gathers() {
+    return false;
   }
 
   /** One batch with the rows of one or more. */

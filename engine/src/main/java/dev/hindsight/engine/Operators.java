@@ -1,7 +1,11 @@
 package dev.hindsight.engine;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PackedRows;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
@@ -37,9 +41,7 @@ public final class Operators {
           new SeededOperator(compile(body), keys, slots);
       case Plan.Correlated(var body, var keys, var slots) ->
           new CorrelatedOperator(compile(body), keys, slots);
-      case Plan.Group group -> new GroupOperator(group);
-      case Plan.Order order -> new OrderOperator(order);
-      case Plan.Distinct(var input, var slots) -> new DistinctOperator(compile(input), slots);
+      case Plan.Group _, Plan.Order _, Plan.Distinct _ -> gathering(plan, false);
       case Plan.Window(var input, var offset, var limit) ->
           new WindowOperator(compile(input), offset, limit);
 
@@ -61,6 +63,26 @@ public final class Operators {
                 ? new MatchOperator(match, true)
                 : compile(plans.get(at)));
     return operators;
+  }
+
+  /**
+   * A sort, group or DISTINCT that moves to disk when memory is short. What reads its rows may hold
+   * ids from one batch to the next only as a {@link Holder}.
+   */
+  public static Operator spilling(Plan plan) {
+    return gathering(plan, true);
+  }
+
+  private static Operator gathering(Plan plan, boolean spills) {
+    return switch (plan) {
+      case Plan.Group group -> new GroupOperator(group, spills);
+      case Plan.Order order -> new OrderOperator(order, spills);
+      case Plan.Distinct(var input, var slots) -> {
+        Operator source = compile(input);
+        yield new DistinctOperator(source, slots, spills, source instanceof OrderOperator);
+      }
+      default -> throw new IllegalArgumentException("it gathers no rows: " + plan);
+    };
   }
 
   private static Operator bind(int slot, Expression expression) {
@@ -95,6 +117,31 @@ public final class Operators {
       }
       return new Batch(columns, rows.size()).pushTo(sink);
     };
+  }
+
+  /** Joins a long table, which is never sent to a replica. */
+  public static Operator table(Algebra.Table table) {
+    int[] slots = table.slots().stream().mapToInt(Integer::intValue).toArray();
+    Operator rows =
+        (run, unit, sink) -> {
+          int[][] columns = unit.columns().clone();
+          for (int slot : slots) {
+            columns[slot] = new int[table.size()];
+          }
+          int[] cells = {0};
+          PackedRows.forEachCell(
+              requireNonNull(run.term(table.rows())),
+              cell -> {
+                int at = cells[0]++;
+                if (cell.length() > 0) {
+                  columns[slots[at % slots.length]][at / slots.length] =
+                      run.terms().intern(cell.array(), cell.offset(), cell.length());
+                }
+                run.passed(1);
+              });
+          return sink.accept(new Batch(columns, cells[0] / slots.length));
+        };
+    return new HashJoinOperator(rows, slots);
   }
 
   private static Operator minus(HashJoinOperator right) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
 final class OrderOperator implements Operator {
@@ -22,8 +23,10 @@ final class OrderOperator implements Operator {
   private final long needed;
   private final boolean firstKeyRepeats;
   private final int[] firstKeySlots;
+  private final boolean spills;
 
-  OrderOperator(Plan.Order order) {
+  OrderOperator(Plan.Order order, boolean spills) {
+    this.spills = spills;
     source = Operators.compile(order.input());
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
@@ -34,49 +37,105 @@ final class OrderOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    List<Batch> held = new ArrayList<>();
-    long[] rows = {0};
-    Batch[] lastKept = {input.select(new int[0], 0)};
-    long rowBytes = Table.bytes(input.columns().length / 2, 1);
-    source.run(
-        run,
-        input,
-        offered -> {
-          Batch batch = contenders(run, offered, lastKept[0]);
-          if (batch.size() == 0) {
-            return true;
-          }
-          held.add(batch);
-          rows[0] += batch.size();
-          run.reserve(rowBytes * batch.size());
-          if ((rows[0] - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
-            Batch all = Buffer.concatenate(held);
-            held.clear();
-            held.add(all.select(sort(run, all), (int) needed));
-            lastKept[0] = held.getFirst();
-            run.release(rowBytes * (rows[0] - needed));
-            rows[0] = needed;
-          }
-          return true;
-        });
-    boolean wanted = true;
-    if (!held.isEmpty()) {
-      Batch all = Fiber.inOneGo(rows[0] / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
-      int[] order = sort(run, all);
-      int count = (int) Math.min(needed, all.size());
-      for (int first = 0; wanted && first < count; first += run.batchRows()) {
-        int size = Math.min(run.batchRows(), count - first);
-        run.passed(size);
-        wanted = sink.accept(all.select(Arrays.copyOfRange(order, first, first + size), size));
+    try (Rows rows = new Rows(run, input)) {
+      if (spills) {
+        run.holding(rows, () -> source.run(run, input, rows));
+      } else {
+        source.run(run, input, rows);
       }
+      return rows.pushTo(sink);
     }
-    run.release(rowBytes * rows[0]);
-    return wanted;
   }
 
   @Override
   public void prefetch(Run run, Batch input) {
     source.prefetch(run, input);
+  }
+
+  private final class Rows implements Sink, Holder, AutoCloseable {
+    private final Run run;
+    private final Batch none;
+    private final long rowBytes;
+    private final List<Batch> held = new ArrayList<>();
+    private long count;
+    private Batch lastKept;
+    private @Nullable SpilledRows spilled;
+
+    Rows(Run run, Batch input) {
+      this.run = run;
+      none = input.select(new int[0], 0);
+      lastKept = none;
+      rowBytes = Table.bytes(input.columns().length / 2, 1);
+    }
+
+    @Override
+    public boolean accept(Batch offered) {
+      Batch batch = contenders(run, offered, lastKept);
+      if (batch.size() == 0) {
+        return true;
+      }
+      held.add(batch);
+      count += batch.size();
+      run.reserve(rowBytes * batch.size());
+      if ((count - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
+        Batch all = Buffer.concatenate(held);
+        held.clear();
+        lastKept = all.select(sort(run, all), (int) needed);
+        held.add(lastKept);
+        run.release(rowBytes * (count - needed));
+        count = needed;
+      }
+      if (!gathers() || (spills && run.shouldSpill(rowBytes * count))) {
+        giveUpIds();
+      }
+      return true;
+    }
+
+    /** Once rows are on disk, others gain from waiting in memory only if a cut may drop them. */
+    @Override
+    public boolean gathers() {
+      return spilled == null || needed <= MIN_ROWS_BETWEEN_CUTS;
+    }
+
+    @Override
+    public void giveUpIds() {
+      for (Batch batch : held) {
+        spilled = spilled == null ? new SpilledRows(run, keys, evaluators) : spilled;
+        spilled.add(batch);
+      }
+      held.clear();
+      lastKept = none;
+      run.release(rowBytes * count);
+      count = 0;
+    }
+
+    boolean pushTo(Sink sink) {
+      SpilledRows onDisk = spilled;
+      if (onDisk != null) {
+        giveUpIds();
+        return onDisk.pushTo(new TermRows(run, none.columns().length, sink), needed);
+      }
+      boolean wanted = true;
+      if (!held.isEmpty()) {
+        Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
+        int[] order = sort(run, all);
+        int end = (int) Math.min(needed, all.size());
+        for (int first = 0; wanted && first < end; first += run.batchRows()) {
+          int size = Math.min(run.batchRows(), end - first);
+          run.passed(size);
+          wanted = sink.accept(all.select(Arrays.copyOfRange(order, first, first + size), size));
+        }
+      }
+      return wanted;
+    }
+
+    @Override
+    public void close() {
+      run.release(rowBytes * count);
+      if (spilled != null) {
+        spilled.close();
+      }
+    }
   }
 
   /** The rows whose first key is no worse than that of the last row that a cut has kept. */

@@ -5,9 +5,13 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.engine.spill.ExternalSort;
 import dev.hindsight.functions.Scope;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +23,14 @@ public abstract class Run implements Scope {
 
   private static final int CHECKPOINT_EFFORT = 256;
 
+  private static final int CHUNKS_PER_SPILL = 8;
+
   private final long nowMillis;
   private final long memoryLimitBytes;
   private final int batchRows;
   private final long[] rowsIn;
   private final long[] rowsOut;
+  private final List<Holder> holders = new ArrayList<>(0);
   private Term[] parameters;
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
   private long rowsPassed;
@@ -85,6 +92,58 @@ public abstract class Run implements Scope {
 
   public final void forget(Object key) {
     locals.remove(key);
+  }
+
+  /** The memory past which sorts, groups and DISTINCT move to disk, in a run that has one. */
+  protected long spillBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** The folder for what spills. Only plans that a gateway has built ask for it. */
+  protected Path scratch() {
+    throw new UnsupportedOperationException("this run cannot spill");
+  }
+
+  /** For a point where nothing holds an id but {@link Holder}s. */
+  public void forgetTermsIfMany() {}
+
+  /**
+   * Whether terms are worth forgetting. If so, every {@link Holder} has now given up its ids.
+   *
+   * @param usualBytes how much is worth it while no holder gathers rows
+   */
+  protected final boolean readyToForget(long usualBytes) {
+    if (bytesHeld() <= usualBytes
+        || (bytesHeld() <= spillBytes() && holders.stream().anyMatch(Holder::gathers))) {
+      return false;
+    }
+    // Later ones are nearer the source, and may pass rows to earlier ones.
+    List.copyOf(holders).reversed().forEach(Holder::giveUpIds);
+    return true;
+  }
+
+  final boolean holding(Holder holder, BooleanSupplier work) {
+    holders.add(holder);
+    try {
+      return work.getAsBoolean();
+    } finally {
+      holders.removeLast();
+    }
+  }
+
+  /** Whether memory is short, and an operator that holds this much would help by spilling. */
+  final boolean shouldSpill(long ownBytes) {
+    return bytesHeld() > spillBytes() && ownBytes > spillBytes() / CHUNKS_PER_SPILL;
+  }
+
+  final ExternalSort externalSort() {
+    return new ExternalSort(scratch(), spillBytes() / CHUNKS_PER_SPILL);
+  }
+
+  /** Fails the run if it could not hold this much more. */
+  final void checkRoomFor(long bytes) {
+    reserve(bytes);
+    release(bytes);
   }
 
   /** Drops all that operators remember, and the memory reserved for it. */

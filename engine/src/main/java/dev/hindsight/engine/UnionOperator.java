@@ -10,6 +10,10 @@ record UnionOperator(List<Operator> branches) implements Operator {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     Buffer buffer = new Buffer(run, sink);
+    return run.holding(buffer, () -> runBranches(run, input, buffer)) && buffer.flush();
+  }
+
+  private boolean runBranches(Run run, Batch input, Buffer buffer) {
     for (int at = 0; at < branches.size(); at++) {
       if (at % AT_ONCE == 0) {
         prefetch(run, input, at);
@@ -18,7 +22,7 @@ record UnionOperator(List<Operator> branches) implements Operator {
         return false;
       }
     }
-    return buffer.flush();
+    return true;
   }
 
   @Override

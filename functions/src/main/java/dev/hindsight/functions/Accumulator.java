@@ -29,4 +29,12 @@ public interface Accumulator {
   int result(Scope scope, int group);
 
   long bytesUsed();
+
+  /** Gives the state of the first groups in parts that hold no ids, for a {@link Merger}. */
+  void drain(Scope scope, int groups, Parts parts);
+
+  /** Takes a part: for a DISTINCT aggregate one of its values, and for any other its state. */
+  interface Parts {
+    void accept(int group, byte[] value, byte[] state);
+  }
 }

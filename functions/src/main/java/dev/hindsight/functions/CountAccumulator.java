@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import java.util.Arrays;
@@ -28,6 +29,13 @@ final class CountAccumulator implements Accumulator {
   @Override
   public int result(Scope scope, int group) {
     return scope.terms().intern(Term.integer(group < counts.length ? counts[group] : 0));
+  }
+
+  @Override
+  public void drain(Scope scope, int groups, Parts parts) {
+    for (int group = 0; group < groups; group++) {
+      parts.accept(group, new byte[0], new Encoder(Long.BYTES + 2).number(counts[group]).toBytes());
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import java.util.List;
 
@@ -68,6 +70,21 @@ final class DistinctAccumulator implements Accumulator {
   @Override
   public int result(Scope scope, int group) {
     return inner.result(scope, group);
+  }
+
+  @Override
+  public void drain(Scope scope, int groups, Parts parts) {
+    Encoder value = new Encoder();
+    for (int at = 0; at < table.length; at += key.length) {
+      if (table[at] != 0) {
+        value.clear();
+        for (int i = 1; i < key.length; i++) {
+          int id = table[at + i];
+          value.bytes(id == Terms.UNBOUND ? new byte[0] : scope.terms().term(id).bytes());
+        }
+        parts.accept(table[at] - 1, value.toBytes(), new byte[0]);
+      }
+    }
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
@@ -18,7 +20,14 @@ interface Fold {
   @Nullable Term result();
 
   /** The memory that grows with the values. */
-  long heldBytes();
+  default long heldBytes() {
+    return 0;
+  }
+
+  void write(Encoder out);
+
+  /** Adds the values of a fold of the same kind, from what that wrote. */
+  void absorb(Decoder in);
 
   static Fold of(Aggregate aggregate) {
     return switch (aggregate.kind()) {
@@ -33,8 +42,33 @@ interface Fold {
       case VAR_POP -> new Statistics.Spread(false, false);
       case MEDIAN -> new Statistics.Typical(true);
       case MODE -> new Statistics.Typical(false);
-      case COUNT -> throw new IllegalArgumentException("COUNT needs no values");
+      case COUNT -> new Count();
     };
+  }
+
+  /** COUNT. Its state is what {@link CountAccumulator} drains. */
+  final class Count implements Fold {
+    private long count;
+
+    @Override
+    public void add(@Nullable Term value) {
+      count += value == null ? 0 : 1;
+    }
+
+    @Override
+    public Term result() {
+      return Term.integer(count);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.number(count);
+    }
+
+    @Override
+    public void absorb(Decoder in) {
+      count += in.number();
+    }
   }
 
   /** Adds exactly and rounds once, since rounding at each step would depend on the order. */
@@ -78,8 +112,21 @@ interface Fold {
     }
 
     @Override
-    public long heldBytes() {
-      return 0;
+    public void write(Encoder out) {
+      out.number(type.ordinal())
+          .string(finite.toString())
+          .real(infinite)
+          .number(count)
+          .bool(failed);
+    }
+
+    @Override
+    public void absorb(Decoder in) {
+      type = type.widest(in.oneOf(Numeric.Type.values()));
+      finite = finite.add(new BigDecimal(in.string()));
+      infinite += in.real();
+      count += in.number();
+      failed |= in.bool();
     }
   }
 
@@ -114,6 +161,20 @@ interface Fold {
     }
 
     @Override
+    public void write(Encoder out) {
+      out.bool(sawError).bytes(best == null ? new byte[0] : best.term().bytes());
+    }
+
+    @Override
+    public void absorb(Decoder in) {
+      sawError |= in.bool();
+      byte[] term = in.bytes();
+      if (term.length > 0) {
+        add(Term.wrap(term));
+      }
+    }
+
+    @Override
     public long heldBytes() {
       return best == null ? 0 : best.term().bytes().length;
     }
@@ -140,6 +201,18 @@ interface Fold {
     @Override
     public @Nullable Term result() {
       return failed ? null : Term.string(text.toString());
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.bool(failed).string(text.toString());
+    }
+
+    /** Only a group that has had a value is ever written, so its text is one more item. */
+    @Override
+    public void absorb(Decoder in) {
+      failed |= in.bool();
+      add(Term.string(in.string()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
@@ -32,6 +33,16 @@ final class FoldAccumulator implements Accumulator {
   public int result(Scope scope, int group) {
     Term result = fold(group).result();
     return result == null ? Terms.UNBOUND : scope.terms().intern(result);
+  }
+
+  @Override
+  public void drain(Scope scope, int groups, Parts parts) {
+    Encoder state = new Encoder();
+    for (int group = 0; group < groups; group++) {
+      state.clear();
+      fold(group).write(state);
+      parts.accept(group, new byte[0], state.toBytes());
+    }
   }
 
   @Override

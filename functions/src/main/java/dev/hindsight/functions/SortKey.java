@@ -1,7 +1,11 @@
 package dev.hindsight.functions;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +73,43 @@ record SortKey(Family family, @Nullable BigDecimal value, Term term, int textSta
     Family infinity = number.real() > 0 ? Family.INFINITY : Family.MINUS_INFINITY;
     Family family = Double.isNaN(number.real()) ? Family.NOT_A_NUMBER : infinity;
     return new SortKey(family, BigDecimal.ZERO, term, 0);
+  }
+
+  /** Writes bytes that sort as this key does. No key's bytes are the start of another's. */
+  void write(Encoder out) {
+    out.number(family.ordinal() + 1L);
+    if (value != null) {
+      out.number(value.signum() + 1L);
+      int start = out.size();
+      BigDecimal digits = value.abs().stripTrailingZeros();
+      int exponent = digits.precision() - digits.scale();
+      out.raw(
+          ByteBuffer.allocate(Integer.BYTES).putInt(exponent ^ Integer.MIN_VALUE).array(),
+          0,
+          Integer.BYTES);
+      byte[] text = digits.unscaledValue().toString().getBytes(US_ASCII);
+      out.raw(text, 0, text.length).number(0);
+      if (value.signum() < 0) {
+        invert(out, start);
+      }
+      return;
+    }
+    byte[] bytes = term.bytes();
+    int copied = textStart;
+    for (int at = textStart; at < bytes.length; at++) {
+      if (bytes[at] == 0) {
+        out.raw(bytes, copied, at + 1 - copied).number(1);
+        copied = at + 1;
+      }
+    }
+    out.raw(bytes, copied, bytes.length - copied).number(0).number(0).raw(bytes, 0, textStart);
+  }
+
+  /** Reverses the order of what has been written from some place on. */
+  static void invert(Encoder out, int start) {
+    for (int at = start; at < out.size(); at++) {
+      out.array()[at] = (byte) ~out.array()[at];
+    }
   }
 
   @Override

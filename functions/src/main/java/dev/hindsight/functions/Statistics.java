@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -35,6 +37,18 @@ abstract sealed class Statistics implements Fold {
   @Override
   public @Nullable Term result() {
     return failed || count == 0 ? null : summary(type);
+  }
+
+  @Override
+  public void write(Encoder out) {
+    out.number(type.ordinal()).bool(failed).number(count);
+  }
+
+  @Override
+  public void absorb(Decoder in) {
+    type = type.widest(in.oneOf(Numeric.Type.values()));
+    failed |= in.bool();
+    count += in.number();
   }
 
   /** The variance, or its root, of a sample or of a whole population. */
@@ -73,8 +87,16 @@ abstract sealed class Statistics implements Fold {
     }
 
     @Override
-    public long heldBytes() {
-      return 0;
+    public void write(Encoder out) {
+      super.write(out);
+      out.string(sum.toString()).string(squares.toString());
+    }
+
+    @Override
+    public void absorb(Decoder in) {
+      super.absorb(in);
+      sum = sum.add(new BigDecimal(in.string()));
+      squares = squares.add(new BigDecimal(in.string()));
     }
   }
 
@@ -120,6 +142,20 @@ abstract sealed class Statistics implements Fold {
           .reduce((best, next) -> next.getValue() > best.getValue() ? next : best)
           .orElseThrow()
           .getKey();
+    }
+
+    @Override
+    public void write(Encoder out) {
+      super.write(out);
+      counts.forEach((value, times) -> out.string(value.toString()).number(times));
+    }
+
+    @Override
+    public void absorb(Decoder in) {
+      super.absorb(in);
+      while (in.hasMore()) {
+        counts.merge(new BigDecimal(in.string()), in.number(), Long::sum);
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
@@ -15,6 +16,19 @@ public final class TermOrder {
 
   /** One distinct term, and its run of places in the rows sorted by id. */
   private record Run(SortKey key, int start, int end) {}
+
+  /** Appends bytes that sort as the term does, whatever is appended after them. */
+  public static void write(Encoder out, Terms terms, int id, boolean descending) {
+    int start = out.size();
+    if (id == Terms.UNBOUND) {
+      out.number(0);
+    } else {
+      SortKey.of(terms.term(id)).write(out);
+    }
+    if (descending) {
+      SortKey.invert(out, start);
+    }
+  }
 
   /** Compares any id with one: negative, zero or positive. */
   public static IntUnaryOperator comparedWith(Terms terms, int fixed) {

@@ -26,9 +26,20 @@ public final class QueryEngine {
    * @param queryBytes the memory that one query may hold
    * @param totalBytes the memory that all queries may hold together
    * @param keepAliveNanos how often a long result reminds the shards whose turn has not come
+   * @param spillBytes the memory past which a query sorts, groups and removes repeats on disk
    */
   public record Limits(
-      int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos) {
+      int batchRows,
+      int pageRows,
+      long queryBytes,
+      long totalBytes,
+      long keepAliveNanos,
+      long spillBytes) {
+    public Limits(
+        int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos) {
+      this(batchRows, pageRows, queryBytes, totalBytes, keepAliveNanos, queryBytes / 2);
+    }
+
     public static final Limits DEFAULT =
         new Limits(
             8192,

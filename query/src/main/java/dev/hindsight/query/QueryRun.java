@@ -11,6 +11,7 @@ import dev.hindsight.engine.fragment.Page;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -156,9 +157,19 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
-  /** For a point where no operator holds an id. */
-  void forgetTermsIfMany() {
-    if (bytesHeld() > Math.min(FORGET_BYTES, federation.limits().queryBytes() / 4)) {
+  @Override
+  protected long spillBytes() {
+    return federation.limits().spillBytes();
+  }
+
+  @Override
+  protected Path scratch() {
+    return federation.scratch();
+  }
+
+  @Override
+  public void forgetTermsIfMany() {
+    if (readyToForget(Math.min(FORGET_BYTES, spillBytes() / 2))) {
       forgetStrangers();
       forgetAll();
     }

@@ -248,12 +248,20 @@ class QueryEngineTest {
         List.of("50000"),
         text(stores.select(small, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", new ArrayList<>())));
     assertEquals(50_000, new HashSet<>(rows).size());
+    assertEquals(
+        50_000,
+        stores
+            .select(small, PREFIX + "SELECT * { ?s :p ?o } ORDER BY ?o", new ArrayList<>())
+            .size());
     var tooMuch =
         assertThrows(
             HindsightException.class,
             () ->
                 stores.select(
-                    small, PREFIX + "SELECT * { ?s :p ?o } ORDER BY ?o", new ArrayList<>()));
+                    small,
+                    PREFIX
+                        + "SELECT * { VALUES ?x { 1 } OPTIONAL { SELECT * { ?s :p ?o } ORDER BY ?o } }",
+                    new ArrayList<>()));
     assertEquals(ErrorCode.MEMORY_LIMIT, tooMuch.code());
     assertEquals(0, stores.openCursors());
   }

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,20 @@ class RewritesTest {
 
   private static Term iri(String name) {
     return Term.iri("urn:x:" + name);
+  }
+
+  @Test
+  void aTableOfMoreCellsThanAShapeCanHaveIsOneParameter() {
+    StringBuilder text =
+        new StringBuilder(
+            "PREFIX : <urn:x:> SELECT (COUNT(*) AS ?n) (SUM(?v) AS ?t) { ?s :note ?v VALUES (?s ?v) {");
+    for (int i = 0; i < 40_000; i++) {
+      text.append(i == 2 ? " (:a2 UNDEF) (:a2 2)" : " (:a" + i + " " + i % 10 + ")");
+    }
+    String query = text.append(" } }").toString();
+
+    assertEquals(1, Queries.parse(query, null).parameters().length);
+    assertEquals(List.of(List.of(Term.integer(6), Term.integer(22))), federation.select(query));
   }
 
   @ParameterizedTest

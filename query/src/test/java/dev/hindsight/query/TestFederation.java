@@ -214,16 +214,18 @@ public final class TestFederation implements Network, AutoCloseable {
   public List<List<Term>> select(Query query, RandomGenerator random) {
     Outline outline = Outline.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
+    int batchRows = sizes[random.nextInt(sizes.length)];
     QueryEngine engine =
         new QueryEngine(
             this,
             Endpoints.NONE,
             new QueryEngine.Limits(
-                sizes[random.nextInt(sizes.length)],
+                batchRows,
                 sizes[random.nextInt(sizes.length)],
                 1L << 30,
                 1L << 31,
-                random.nextBoolean() ? 0 : Long.MAX_VALUE));
+                random.nextBoolean() ? 0 : Long.MAX_VALUE,
+                batchRows == 2 ? 0 : batchRows == 3 ? 1000 : 1L << 29));
     Rows rows = new Rows();
     while (true) {
       Choices choices =

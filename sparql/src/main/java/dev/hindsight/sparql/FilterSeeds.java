@@ -50,17 +50,26 @@ final class FilterSeeds {
       if (lists(condition, variables, constants) && variables.size() == 1) {
         Operand.Variable variable = variables.iterator().next();
         if (alwaysBinds(result, variable) && (constants.size() == 1 || !isAnchored(input))) {
-          List<List<Operand>> rows = constants.stream().map(List::<Operand>of).toList();
-          result =
-              joinedDeeply(result, variable, new Algebra.Values(List.of(variable.slot()), rows));
+          result = joinedDeeply(result, variable, table(variable, List.copyOf(constants)));
           // A short list stays a filter too, for plans that reach the variable another way.
-          if (rows.size() > Patterns.MAX_EXACT_ROWS) {
+          if (constants.size() > Patterns.MAX_EXACT_ROWS) {
             each.remove();
           }
         }
       }
     }
     return result;
+  }
+
+  private Algebra table(Operand.Variable variable, List<Operand.Parameter> constants) {
+    List<Integer> slots = List.of(variable.slot());
+    return constants.size() > Patterns.MAX_UNPACKED_ROWS
+        ? new Patterns(names)
+            .packed(
+                slots,
+                constants.size(),
+                (row, _) -> names.parameters().get(constants.get(row).index()))
+        : new Algebra.Values(slots, constants.stream().map(List::<Operand>of).toList());
   }
 
   /** Whether the condition only asks if variables are among constants. It collects both. */

@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PackedRows;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -32,11 +33,15 @@ import org.apache.jena.sparql.syntax.ElementSubQuery;
 import org.apache.jena.sparql.syntax.ElementTriplesBlock;
 import org.apache.jena.sparql.syntax.ElementUnion;
 import org.apache.jena.sparql.syntax.PatternVars;
+import org.jspecify.annotations.Nullable;
 
 /** Translates graph patterns, as section 18.2.2 of SPARQL 1.1 Query does. */
 final class Patterns {
   /** A VALUES block with more rows is padded, so that blocks of similar length share a shape. */
   static final int MAX_EXACT_ROWS = 16;
+
+  /** With more rows it is one parameter. No text with so many constants skips the parser. */
+  static final int MAX_UNPACKED_ROWS = 2 * Skeleton.MAX_HOLES;
 
   private final Names names;
 
@@ -157,8 +162,12 @@ final class Patterns {
     if (new HashSet<>(slots).size() < slots.size()) {
       throw new HindsightException(ErrorCode.QUERY_SYNTAX, "VALUES lists a variable twice");
     }
+    if (rows.size() > MAX_UNPACKED_ROWS && !slots.isEmpty()) {
+      return packed(
+          slots, rows.size(), (row, column) -> term(rows.get(row).get(variables.get(column))));
+    }
     List<List<Operand>> table = new ArrayList<>();
-    int length = padded ? 2 * Integer.highestOneBit(rows.size() - 1) : rows.size();
+    int length = padded ? powerOfTwoFrom(rows.size()) : rows.size();
     for (int i = 0; i < length; i++) {
       Binding binding = rows.get(Math.min(i, rows.size() - 1));
       List<Operand> row = new ArrayList<>();
@@ -185,6 +194,35 @@ final class Patterns {
     return new Algebra.Filter(new Algebra.Values(slots, table), List.of(real));
   }
 
+  /** Gives the cells of a table. Null is UNDEF. */
+  interface Cells {
+    @Nullable Term at(int row, int column);
+  }
+
+  Algebra packed(List<Integer> slots, int rows, Cells cells) {
+    PackedRows packed = new PackedRows();
+    List<Integer> total = new ArrayList<>(slots);
+    for (int row = 0; row < rows; row++) {
+      for (int column = 0; column < slots.size(); column++) {
+        Term cell = cells.at(row, column);
+        packed.add(cell);
+        if (cell == null) {
+          total.remove(slots.get(column));
+        }
+      }
+    }
+    return new Algebra.Table(
+        slots, total, names.ownParameter(packed.toTerm()), powerOfTwoFrom(rows));
+  }
+
+  private static int powerOfTwoFrom(int count) {
+    return 2 * Integer.highestOneBit(count - 1);
+  }
+
+  private static @Nullable Term term(@Nullable Node cell) {
+    return cell == null ? null : Nodes.term(cell);
+  }
+
   private Algebra service(ElementService service) {
     Query remote = new Query();
     remote.setQuerySelectType();
@@ -207,7 +245,7 @@ final class Patterns {
   /** Whether joining a value to its solutions is surely the same as substituting it. */
   private static boolean isJoinable(Algebra pattern) {
     return switch (pattern) {
-      case Algebra.Triple _, Algebra.Values _ -> true;
+      case Algebra.Triple _, Algebra.Values _, Algebra.Table _ -> true;
       case Algebra.Closure path ->
           !path.reflexive()
               || !(path.subject() instanceof Operand.Variable

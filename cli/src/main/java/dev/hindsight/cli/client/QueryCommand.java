@@ -37,6 +37,8 @@ public final class QueryCommand implements Callable<Integer> {
     TSV(TSV_TYPE),
     TURTLE("text/turtle"),
     NTRIPLES("application/n-triples"),
+    TTL("text/turtle"),
+    NT("application/n-triples"),
     JSONLD("application/ld+json");
 
     private final String accept;
@@ -52,7 +54,7 @@ public final class QueryCommand implements Callable<Integer> {
       names = "--format",
       paramLabel = "FORMAT",
       description = {
-        "table, json, xml, csv or tsv; for graphs turtle, ntriples or jsonld.",
+        "table, json, xml, csv or tsv; for graphs turtle (ttl), ntriples (nt) or jsonld.",
         "Default: a table on a terminal, and otherwise tsv or turtle."
       })
   @Nullable Format format;

@@ -162,7 +162,7 @@ final class Specification implements Scope {
       }
       case Algebra.Window it ->
           evaluate(it.input(), in).stream().skip(it.offset()).limit(it.limit());
-      case Algebra.Service _ -> throw new IllegalArgumentException("no endpoints here");
+      case Algebra.Service _, Algebra.Table _ -> throw new IllegalArgumentException("never drawn");
     };
   }
 

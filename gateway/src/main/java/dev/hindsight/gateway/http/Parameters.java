@@ -125,6 +125,10 @@ public final class Parameters {
     }
     try {
       double seconds = Double.parseDouble(value);
+      // The forms of other servers send 0 to mean no wish.
+      if (seconds == 0) {
+        return usual;
+      }
       if (seconds > 0) {
         return (long) Math.min(Math.ceil(1000 * seconds), Integer.MAX_VALUE);
       }

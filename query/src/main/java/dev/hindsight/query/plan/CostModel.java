@@ -229,8 +229,8 @@ final class CostModel {
             true,
             List.of(inner));
       }
-      case Operation.Values(var values) ->
-          new Effect(joined(item, flow, values.rows().size()), 0, false, List.of());
+      case Operation.Values values ->
+          new Effect(joined(item, flow, values.size()), 0, false, List.of());
       case Operation.Service _, Operation.GraphNames _ ->
           new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
     };

@@ -6,7 +6,7 @@ package dev.hindsight.query.plan;
  * @param live the variables that it reads
  * @param distinct whether it is indifferent to how often a row comes
  * @param rows after about how many rows it will stop
- * @param forgets whether it holds no term from one batch to the next
+ * @param forgets whether it holds no term from one batch to the next, or can spill those it holds
  */
 record Demand(Slots live, boolean distinct, long rows, boolean forgets) {
   static Demand all(Slots live, boolean distinct) {

@@ -95,7 +95,7 @@ final class GraphColumn {
       case Algebra.Group group ->
           group.keys().isEmpty() ? totals(group) : grouped(group, group.aggregates());
       case Algebra.Window(var input, _, _) -> inEachGraph(algebra, input);
-      case Algebra.Values _, Algebra.Service _, Algebra.Graph _ ->
+      case Algebra.Values _, Algebra.Table _, Algebra.Service _, Algebra.Graph _ ->
           throw new IllegalArgumentException("it is the same in every graph: " + algebra);
     };
   }

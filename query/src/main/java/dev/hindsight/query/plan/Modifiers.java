@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.engine.Operators;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.functions.Evaluator;
 import java.util.List;
@@ -32,20 +33,18 @@ final class Modifiers {
               limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit,
               above.forgets());
       case Algebra.Distinct(Algebra.Project(_, var slots)) ->
-          new Demand(Slots.of(slots), true, above.rows(), false);
+          new Demand(Slots.of(slots), true, above.rows(), above.forgets());
       case Algebra.Project(_, var slots) ->
           new Demand(
               above.live().and(Slots.of(slots)), above.distinct(), above.rows(), above.forgets());
-      case Algebra.Order _ -> Demand.all(above.live().plus(read), above.distinct());
+      case Algebra.Order _ ->
+          new Demand(above.live().plus(read), above.distinct(), Long.MAX_VALUE, above.forgets());
       case Algebra.Group(_, var keys, var aggregates) ->
           new Demand(
               Slots.of(keys).plus(read),
               aggregates.stream().allMatch(Modifiers::ignoresRepeats),
               Long.MAX_VALUE,
-              above.forgets()
-                  && keys.isEmpty()
-                  && aggregates.stream()
-                      .allMatch(each -> each.kind() == Aggregate.Kind.COUNT && !each.distinct()));
+              above.forgets());
       default -> throw new IllegalArgumentException("not a modifier: " + modifier);
     };
   }
@@ -61,6 +60,15 @@ final class Modifiers {
           new Plan.Group(input, Slots.of(keys).toArray(), aggregates);
       default -> input;
     };
+  }
+
+  /** The same, for where the rows' reader holds no terms. A modifier that holds rows may spill. */
+  static Plan spilling(Plan modifier) {
+    return modifier instanceof Plan.Group
+            || modifier instanceof Plan.Order
+            || modifier instanceof Plan.Distinct
+        ? new Plan.External(Operators.spilling(modifier))
+        : modifier;
   }
 
   private static boolean ignoresRepeats(Aggregate aggregate) {

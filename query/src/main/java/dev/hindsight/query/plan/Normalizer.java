@@ -62,7 +62,9 @@ final class Normalizer {
           draft.add(
               new Operation.Union(inputs.stream().map(input -> block(input, context)).toList()),
               variables);
-      case Algebra.Values values -> draft.add(new Operation.Values(values), variables);
+      case Algebra.Values values ->
+          draft.add(new Operation.Values(values, values.rows().size()), variables);
+      case Algebra.Table table -> draft.add(new Operation.Values(table, table.size()), variables);
       case Algebra.Service service
           when context.substituted().meets(Slots.of(service.sensitive())) ->
           throw new HindsightException(

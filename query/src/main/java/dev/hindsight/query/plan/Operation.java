@@ -56,7 +56,8 @@ sealed interface Operation
   /** With one branch, a group that must not see some of the bindings around it. */
   record Union(List<Block> branches) implements Operation {}
 
-  record Values(Algebra.Values values) implements Operation {}
+  /** Inline rows: {@link Algebra.Values} or an {@link Algebra.Table}. */
+  record Values(Algebra rows, int size) implements Operation {}
 
   /**
    * Runs on its own.

@@ -245,12 +245,18 @@ public final class PlanBuilder {
                           block(
                               branch,
                               bound,
-                              new Demand(demand.live(), demand.distinct(), demand.rows(), false)))
+                              new Demand(
+                                  demand.live(),
+                                  demand.distinct(),
+                                  demand.rows(),
+                                  demand.forgets())))
                   .toList());
-      case Operation.Values(Algebra.Values(var columns, var rows)) -> {
+      case Operation.Values(Algebra.Values(var columns, var rows), _) -> {
         rows.forEach(row -> row.forEach(this::noted));
         yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
       }
+      case Operation.Values(var table, _) ->
+          new Plan.External(Operators.table((Algebra.Table) table));
       case Operation.Subquery subquery -> {
         Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
         Slots seeds = subquery.seeded(method, bound.certain());
@@ -327,7 +333,11 @@ public final class PlanBuilder {
           case Algebra.Project _ -> needed;
           default -> Long.MAX_VALUE;
         };
-    return Modifiers.apply(modifier, subquery(subquery, depth + 1, below, neededBelow), needed);
+    Plan input = subquery(subquery, depth + 1, below, neededBelow);
+    Plan plan = Modifiers.apply(modifier, input, needed);
+    return demand.forgets() && !(modifier instanceof Algebra.Project)
+        ? Modifiers.spilling(plan)
+        : plan;
   }
 
   /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
@@ -339,9 +349,12 @@ public final class PlanBuilder {
       return null;
     }
     Reduction reduction = new Reduction(modifier, needed, slots++);
-    // The gateway holds what it has been sent, so it cannot forget terms between pages.
-    Demand whole = Demand.all(demand.live(), demand.distinct());
-    return reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
+    // The few rows of a sort may pass a DISTINCT at the gateway, which holds their terms.
+    boolean forgets = demand.forgets() && modifier instanceof Algebra.Group;
+    Demand whole = new Demand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
+    Plan merged =
+        reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
+    return forgets ? Modifiers.spilling(merged) : merged;
   }
 
   private Plan walk(Operation.Walk walk, Choices.Method method, Bound bound) {

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
     return item.repeatable()
         && switch (item.operation()) {
           case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
+          case Operation.Values(Algebra.Table _, _) -> false;
           // From no bound end, a walk of no steps starts at every term of every store.
           case Operation.Walk walk
               when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) ->

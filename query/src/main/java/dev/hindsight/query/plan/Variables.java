@@ -126,6 +126,8 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
                   .toList();
           yield bound(Slots.of(total)).join(maybe(Slots.of(slots)));
         }
+        case Algebra.Table table ->
+            bound(Slots.of(table.total())).join(maybe(Slots.of(table.slots())));
         case Algebra.Graph(var name, var input) -> {
           Variables inner = of(input).join(bound(Slots.of(name)));
           yield new Variables(inner.certain, inner.possible, inner.mentioned, Slots.NONE);
