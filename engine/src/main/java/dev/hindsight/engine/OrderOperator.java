@@ -1,6 +1,7 @@
 package dev.hindsight.engine;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.TermOrder;
 import dev.hindsight.wire.Fiber;
@@ -23,6 +24,7 @@ final class OrderOperator implements Operator {
   private final long needed;
   private final boolean firstKeyRepeats;
   private final int[] firstKeySlots;
+  private final long computedKeys;
   private final boolean spills;
 
   OrderOperator(Plan.Order order, boolean spills) {
@@ -31,6 +33,7 @@ final class OrderOperator implements Operator {
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
+    computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
     firstKeyRepeats = !keys.isEmpty() && Evaluator.isDeterministic(keys.getFirst().value());
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
@@ -110,10 +113,15 @@ final class OrderOperator implements Operator {
     }
 
     boolean pushTo(Sink sink) {
-      SpilledRows onDisk = spilled;
-      if (onDisk != null) {
+      // Sorting in memory makes a term of each computed key, which may be as long as its row.
+      if (spilled != null
+          || (spills
+              && computedKeys > 0
+              && run.bytesHeld() * (1 + computedKeys) > run.spillBytes())) {
         giveUpIds();
-        return onDisk.pushTo(new TermRows(run, none.columns().length, sink), needed);
+      }
+      if (spilled != null) {
+        return spilled.pushTo(new TermRows(run, none.columns().length, sink), needed);
       }
       boolean wanted = true;
       if (!held.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.hindsight.engine;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.engine.spill.ExternalSort;
 import dev.hindsight.functions.Evaluator;
@@ -38,8 +39,8 @@ final class SpilledRows implements AutoCloseable {
     for (int row = 0; row < batch.size(); row++) {
       key.clear();
       for (int i = 0; i < keys.size(); i++) {
-        int value = evaluators.get(i).value(run, batch.columns(), row);
-        TermOrder.write(key, run.terms(), value, keys.get(i).descending());
+        Term value = evaluators.get(i).term(run, batch.columns(), row);
+        TermOrder.write(key, value, keys.get(i).descending());
       }
       byte[][] record = new byte[1 + slots.size()][];
       record[0] = key.toBytes();

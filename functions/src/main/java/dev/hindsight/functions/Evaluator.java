@@ -1,7 +1,9 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.core.Term;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compiled expression. It is immutable, and threads share it.
@@ -11,6 +13,9 @@ import java.util.List;
 public interface Evaluator {
   /** The id of the value in one row, or {@link Terms#UNBOUND} for an error. */
   int value(Scope scope, int[][] columns, int row);
+
+  /** The value in one row, which gets no id; null for an error. */
+  @Nullable Term term(Scope scope, int[][] columns, int row);
 
   /** The effective boolean value in one row. An error is false. */
   boolean test(Scope scope, int[][] columns, int row);
@@ -30,6 +35,11 @@ public interface Evaluator {
       @Override
       public int value(Scope scope, int[][] columns, int row) {
         return formula.id(Row.of(scope, columns, row));
+      }
+
+      @Override
+      public @Nullable Term term(Scope scope, int[][] columns, int row) {
+        return formula.term(Row.of(scope, columns, row));
       }
 
       @Override

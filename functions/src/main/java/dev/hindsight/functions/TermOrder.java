@@ -2,11 +2,13 @@ package dev.hindsight.functions;
 
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The order of ORDER BY. */
 public final class TermOrder {
@@ -18,12 +20,12 @@ public final class TermOrder {
   private record Run(SortKey key, int start, int end) {}
 
   /** Appends bytes that sort as the term does, whatever is appended after them. */
-  public static void write(Encoder out, Terms terms, int id, boolean descending) {
+  public static void write(Encoder out, @Nullable Term term, boolean descending) {
     int start = out.size();
-    if (id == Terms.UNBOUND) {
+    if (term == null) {
       out.number(0);
     } else {
-      SortKey.of(terms.term(id)).write(out);
+      SortKey.of(term).write(out);
     }
     if (descending) {
       SortKey.invert(out, start);

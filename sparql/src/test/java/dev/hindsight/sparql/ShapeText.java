@@ -60,6 +60,7 @@ final class ShapeText {
       case Algebra.Extend it ->
           node("bind ?v" + it.slot() + " = " + render(it.value()), it.input());
       case Algebra.Values it -> "values " + slots(it.slots()) + " {" + rows(it.rows()) + "}";
+      case Algebra.Table it -> "table " + slots(it.slots()) + " " + render(it.rows());
       case Algebra.Graph it -> node("graph " + render(it.name()), it.input());
       case Algebra.Service it ->
           ("service " + render(it.endpoint()) + "\n" + it.query().indent(2)).strip();

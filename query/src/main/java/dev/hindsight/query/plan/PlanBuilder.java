@@ -7,6 +7,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.engine.Operators;
 import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
 import java.util.ArrayList;
