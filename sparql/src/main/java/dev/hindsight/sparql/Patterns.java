@@ -207,7 +207,7 @@ final class Patterns {
         Term cell = cells.at(row, column);
         packed.add(cell);
         if (cell == null) {
-          total.remove(slots.get(column));
+          total.removeAll(List.of(slots.get(column)));
         }
       }
     }
