@@ -47,6 +47,11 @@
       <artifactId>apache-mime4j-core</artifactId>
       <version>0.8.15</version>
     </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+      <version>10.10</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

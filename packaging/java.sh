@@ -6,8 +6,9 @@ fail() {
   exit 1
 }
 
-is_jdk_25() {
-  [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
+# is_java_25 HOME PROGRAM
+is_java_25() {
+  [[ -x $1/bin/$2 ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"
 }
 
 # Installs one conda-forge package under $tools. Fails if there is no conda client.
@@ -24,19 +25,20 @@ conda_install() {
   return 1
 }
 
+# Finds a JDK. With the argument "java", a JRE will do.
 find_java() {
-  local on_path candidate
+  local program=${1:-javac} on_path candidate
   on_path=$(readlink -f "$(command -v java || true)" 2>/dev/null || true)
   for candidate in "${JAVA_HOME:-}" "${on_path%/bin/java}" "$tools/jdk/lib/jvm" /usr/lib/jvm/* \
     /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/*/Contents/Home \
     "${HOME:-}"/.sdkman/candidates/java/*; do
-    if is_jdk_25 "$candidate"; then
+    if is_java_25 "$candidate" "$program"; then
       export JAVA_HOME=$candidate
       return
     fi
   done
-  conda_install "$tools/jdk" openjdk=25 && is_jdk_25 "$tools/jdk/lib/jvm" ||
-    fail "no JDK 25 found; install one (https://adoptium.net) and set JAVA_HOME to it"
+  conda_install "$tools/jdk" openjdk=25 && is_java_25 "$tools/jdk/lib/jvm" "$program" ||
+    fail "no Java 25 with $program found; install one (https://adoptium.net) and set JAVA_HOME to it"
   export JAVA_HOME=$tools/jdk/lib/jvm
 }
 

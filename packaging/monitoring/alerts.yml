@@ -29,6 +29,25 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A shard of store {{ $labels.store }} has no majority."
+      - alert: HindsightLedgerMemberMissing
+        expr: max by (job, node) (hindsight_ledger_member_ready) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The ledger is without {{ $labels.node }}. Start or replace it before another fails."
+      - alert: HindsightDiskFilling
+        expr: >-
+          min by (job, node) (hindsight_node_disk_free_bytes / hindsight_node_disk_size_bytes) < 0.1
+          or min by (job, node) (predict_linear(hindsight_node_disk_free_bytes[1h], 4 * 3600)) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is nine tenths full, or will be full in four hours."
+      - alert: HindsightAuditLinesLost
+        expr: increase(hindsight_audit_lost_lines_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."
   - name: explicit-failures
     rules:
       - alert: HindsightGatewayDown
@@ -43,6 +62,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot reach the ledger, so it answers nothing."
+      - alert: HindsightCertificateEnding
+        expr: min by (job, node) (hindsight_node_certificate_end_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.node }} ends within two weeks."
       - alert: HindsightStoreUnreachable
         expr: hindsight_store_readable == 0
         for: 1m

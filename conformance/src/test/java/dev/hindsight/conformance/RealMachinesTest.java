@@ -2,82 +2,115 @@ package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.Main;
-import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Operator;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.config.Secrets;
+import dev.hindsight.cli.deploy.Authority;
 import dev.hindsight.cli.local.Patience;
-import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.SubmissionPublisher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code cluster init} writes, run by {@code hindsight node} as on real machines. */
 class RealMachinesTest {
-  private final List<Process> nodes = new ArrayList<>();
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private Machines machines;
 
   @TempDir Path folder;
 
   @AfterEach
   void stop() {
-    nodes.forEach(node -> node.destroyForcibly().onExit().join());
-  }
-
-  private void startOnItsOwnFiles(Path out, String name) throws IOException {
-    Path machine = Files.createDirectory(folder.resolve(name));
-    for (Path file : Folders.list(out.resolve("nodes").resolve(name))) {
-      Files.copy(file, machine.resolve(file.getFileName()));
-    }
-    Files.copy(out.resolve("cluster.json"), machine.resolve("cluster.json"));
-    start(name);
-  }
-
-  private void start(String name) throws IOException {
-    Path machine = folder.resolve(name);
-    nodes.add(
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-                "-Xmx1g",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "node",
-                "--config=" + machine.resolve("cluster.json"),
-                "--name=" + name,
-                "--data=" + machine.resolve("data"),
-                "--loops=1")
-            .redirectErrorStream(true)
-            .redirectOutput(machine.resolve("log").toFile())
-            .start());
+    machines.close();
   }
 
   private String tokenFile(String token) throws IOException {
     return "--token-file=" + Files.writeString(Files.createTempFile(folder, "token", ""), token);
   }
 
-  private void awaitReady(Path out) throws IOException {
-    await(out, report -> report.state().isReady());
+  private void checkChangingCertificates(Path out, int port, String admin) throws IOException {
+    String byName = "--url=https://localhost:" + port;
+    String trust = "--authority=" + out.resolve("authority.pem");
+    failsWith("cannot trust", "stores", byName, trust, admin);
+    succeeds("cluster", "set", "--dir", out, "--balancer", "localhost");
+    Secrets own = new Secrets(folder.resolve("node-1"));
+    Secrets renewed = new Secrets(out).issuedTo("node-1");
+    Files.copy(renewed.certificate(), own.certificate(), REPLACE_EXISTING);
+    Path log = folder.resolve("node-1/log");
+    assertTrue(Patience.await(PATIENCE, () -> has(log, "Keeping the former certificate")));
+    succeeds("stores", "--url=https://127.0.0.1:" + port, trust, admin);
+    Files.copy(renewed.key(), own.key(), REPLACE_EXISTING);
+    assertTrue(
+        Patience.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
+
+    Secrets company = new Secrets(folder.resolve("company"));
+    Authority.create(company).issue("sparql", List.of("localhost"), company);
+    Files.copy(company.key(), own.folder().resolve("https-key.pem"));
+    Path certificate =
+        Files.copy(company.certificate(), own.folder().resolve("https-certificate.pem"));
+    String trustCompany = "--authority=" + company.authority();
+    assertTrue(
+        Patience.await(
+            PATIENCE, () -> Shell.run("stores", byName, trustCompany, admin).status() == 0));
+    Files.delete(certificate);
+    assertTrue(
+        Patience.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
   }
 
-  private void await(Path out, Predicate<NodeReport> wanted) throws IOException {
-    LocalCluster cluster = LocalCluster.open(out);
-    try (Operator operator = cluster.connect()) {
-      assertTrue(
-          Patience.await(
-              Duration.ofMinutes(3),
-              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)));
+  private static boolean has(Path file, String words) {
+    try {
+      return Files.readString(file).contains(words);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
+  }
+
+  private void checkAStoppingGatewayFinishesALoad(Path out, int port) throws IOException {
+    Secrets secrets = new Secrets(out);
+    String url = "https://127.0.0.1:" + port;
+    SubmissionPublisher<ByteBuffer> file = new SubmissionPublisher<>();
+    try (GatewayClient client = new GatewayClient(url, secrets.rootToken(), secrets.authority())) {
+      FutureTask<JsonNode> load =
+          new FutureTask<>(
+              () ->
+                  client.json(
+                      client
+                          .request("/load", "format", "nt")
+                          .POST(HttpRequest.BodyPublishers.fromPublisher(file))));
+      Thread.ofPlatform().start(load);
+      Object[] list = {
+        "queries",
+        "list",
+        "--url=" + url,
+        "--authority=" + secrets.authority(),
+        "--token-file=" + secrets.adminToken()
+      };
+      assertTrue(Patience.await(PATIENCE, () -> Shell.run(list).out().contains("/load")));
+      machines.process("node-1").destroy();
+      assertTrue(
+          Patience.await(PATIENCE, () -> Shell.run(list).error().contains("no gateway answers")));
+      file.submit(UTF_8.encode("<urn:s> <urn:late> <urn:o> ."));
+      file.close();
+      assertEquals(1, assertDoesNotThrow(() -> load.get()).get("triples").asInt());
+    }
+    machines.process("node-1").onExit().join();
   }
 
   @Test
@@ -85,6 +118,7 @@ class RealMachinesTest {
     int port = TestCluster.freePorts();
     Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n");
     Path out = folder.resolve("out");
+    machines = new Machines(folder, out);
     succeeds(
         "cluster",
         "init",
@@ -100,8 +134,8 @@ class RealMachinesTest {
         port,
         "--node-port",
         port + 1);
-    startOnItsOwnFiles(out, "node-1");
-    awaitReady(out);
+    machines.startOnItsOwnFiles("node-1");
+    machines.awaitReady();
     String url = "--url=https://127.0.0.1:" + port;
     String trust = "--authority=" + out.resolve("authority.pem");
     String admin = "--token-file=" + out.resolve("admin.token");
@@ -119,21 +153,36 @@ class RealMachinesTest {
     failsWith("UNAUTHENTICATED", "query", url, trust, ann, ask);
 
     succeeds("cluster", "add-node", "--dir", out, "--host", "127.0.0.1:" + (port + 2));
-    startOnItsOwnFiles(out, "node-2");
-    awaitReady(out);
+    machines.startOnItsOwnFiles("node-2");
+    machines.awaitReady();
     succeeds("cluster", "drain", "node-1", "--dir", out);
     assertEquals("true\n", succeeds("query", url, trust, admin, "--cache", "off", ask));
+
+    checkChangingCertificates(out, port, admin);
+    succeeds("cluster", "set", "--dir", out, "--allow-address", "http://127.0.0.1:" + (port + 3));
+    failsWith(
+        "SERVICE_FAILED",
+        "query",
+        url,
+        trust,
+        admin,
+        "ASK { SERVICE <http://127.0.0.1:%d> { ?s ?p ?o } }".formatted(port + 3));
+    checkAStoppingGatewayFinishesALoad(out, port);
+    String audit = Files.readString(folder.resolve("node-1/data/audit.jsonl"));
+    assertTrue(audit.contains("cluster drain node-1") && audit.contains("POST /load"), audit);
+    machines.start("node-1");
+    machines.awaitReady();
 
     String heir = tokenFile(succeeds("token", "create", "heir", "--admin", "*", url, trust, admin));
     succeeds("token", "revoke", "root", url, trust, heir);
     stop();
     Folders.delete(folder.resolve("node-1/data/ledger"));
-    start("node-1");
-    start("node-2");
-    await(out, report -> report.state().answers());
+    machines.start("node-1");
+    machines.start("node-2");
+    machines.await(report -> report.state().answers());
     String rebuilt =
         tokenFile(succeeds("cluster", "ledger-rebuild", "--dir", out).lines().toList().getLast());
-    awaitReady(out);
+    machines.awaitReady();
     // The gateway may hear where node-2 is a moment after it hears what node-2 holds.
     assertTrue(
         Patience.await(

@@ -6,18 +6,22 @@ import dev.hindsight.copy.Placement;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.Origins;
-import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.access.Callers;
+import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.HeadStart;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
+import dev.hindsight.gateway.http.CertificateWatch;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
+import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.Metrics;
+import dev.hindsight.gateway.routes.Probes;
 import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.learning.Learner;
@@ -28,15 +32,17 @@ import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultCache;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import javax.net.ssl.SSLException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -44,6 +50,12 @@ public final class Gateway implements AutoCloseable {
   /** Jena's parser recurses once for each triple. Only the pages that it touches are resident. */
   private static final long PARSER_STACK_BYTES = 512L << 20;
 
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(60);
+  private static final long CERTIFICATE_CHECK_SECONDS = 1;
+
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("gateway-chores").daemon().factory());
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("gateway-worker-", 0).daemon().factory());
@@ -59,6 +71,10 @@ public final class Gateway implements AutoCloseable {
   private final ServingCopies copies;
   private final Writer writer;
   private final Learner learner;
+  private final AuditLog audit;
+  private final Probes probes;
+  private final Router router;
+  private final @Nullable CertificateWatch certificate;
   private final HttpServer server;
 
   private Gateway(
@@ -66,10 +82,13 @@ public final class Gateway implements AutoCloseable {
       NettyNetwork network,
       LedgerClient ledger,
       List<String> planners,
-      List<String> gateways) {
+      List<String> gateways,
+      Fleet fleet) {
     InetSocketAddress address = checkedAddress(settings);
-    SslContext tls = tlsOf(settings.tls());
-    Fetcher fetcher = new Fetcher(new AllowedAddresses(settings.allowedAddresses()));
+    certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
+    Policies policies = new Policies(ledger, settings.policy(), settings.rootTokenHash() == null);
+    Fetcher fetcher =
+        new Fetcher(new AllowedAddresses(() -> policies.latest().policy().allowedAddresses()));
     QueryEngine engine =
         new QueryEngine(
             network,
@@ -102,17 +121,19 @@ public final class Gateway implements AutoCloseable {
             headStart,
             learner::predictedMicros,
             writer,
-            new Tokens(ledger, settings.rootTokenHash()),
+            new Callers(ledger, settings.rootTokenHash(), policies),
             admission,
             new RunningCalls(),
             fetcher,
             workers,
             parsers);
-    Origins origins = new Origins(settings.allowedOrigins(), settings.rootTokenHash() == null);
+    audit = new AuditLog(settings.auditFile());
+    probes = new Probes(backend, readiness, fleet);
     Metrics metrics =
         new Metrics(
             admission,
             readiness,
+            probes,
             () -> {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
@@ -123,18 +144,26 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
               all.putAll(results.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
+              all.put("hindsight_audit_lost_lines_total", audit.lost());
               return all;
             });
+    router =
+        new Router(
+            backend, learner, policies, readiness, probes, metrics, audit, settings.graphBase());
     try {
       server =
           new HttpServer(
-              address,
-              network.loops(),
-              tls,
-              new Router(backend, learner, origins, readiness, metrics, settings.graphBase()));
+              address, network.loops(), certificate == null ? null : certificate.context(), router);
     } catch (HindsightException cannotListen) {
       stopParts();
       throw cannotListen;
+    }
+    if (certificate != null) {
+      chores.scheduleWithFixedDelay(
+          () -> certificate.renewal().ifPresent(server::secureWith),
+          CERTIFICATE_CHECK_SECONDS,
+          CERTIFICATE_CHECK_SECONDS,
+          TimeUnit.SECONDS);
     }
   }
 
@@ -150,9 +179,10 @@ public final class Gateway implements AutoCloseable {
       NettyNetwork network,
       LedgerClient ledger,
       List<String> planners,
-      List<String> gateways) {
+      List<String> gateways,
+      Fleet fleet) {
     WarmUp.run(network);
-    return new Gateway(settings, network, ledger, planners, gateways);
+    return new Gateway(settings, network, ledger, planners, gateways, fleet);
   }
 
   private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
@@ -182,19 +212,23 @@ public final class Gateway implements AutoCloseable {
     return address.resolve();
   }
 
-  private static @Nullable SslContext tlsOf(GatewaySettings.@Nullable Tls files) {
-    try {
-      return files == null
-          ? null
-          : SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile()).build();
-    } catch (SSLException | IllegalArgumentException unreadable) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "cannot read the TLS files: " + unreadable.getMessage());
-    }
-  }
-
   public int port() {
     return server.port();
+  }
+
+  public AuditLog audit() {
+    return audit;
+  }
+
+  /** When the certificate that clients see ends. */
+  public Optional<Instant> certificateEnd() {
+    return Optional.ofNullable(certificate).map(CertificateWatch::end);
+  }
+
+  /** Has balancers send no more, and lets running requests finish. It takes up to 75 seconds. */
+  public void drain() {
+    probes.giveNotice(router::dataRequests);
+    server.drain(DRAIN_LIMIT);
   }
 
   @Override
@@ -209,5 +243,7 @@ public final class Gateway implements AutoCloseable {
     copies.close();
     parsers.shutdown();
     workers.shutdown();
+    chores.shutdown();
+    audit.close();
   }
 }

@@ -1,9 +1,11 @@
 package dev.hindsight.gateway;
 
 import dev.hindsight.copy.CopySettings;
+import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.Secrets;
+import dev.hindsight.gateway.http.HttpsFiles;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,22 +17,19 @@ import org.jspecify.annotations.Nullable;
  *     gateways have the same.
  * @param rootTokenHash {@link #hashToken} of the token that may do everything. With null, requests
  *     need no token, and the gateway listens on loopback only.
- * @param allowedOrigins other sites whose pages may call, such as {@code https://lab.example}
- * @param allowedAddresses URL prefixes that SERVICE, LOAD and JSON-LD contexts may open
+ * @param https is asked again every few seconds, to see whether the files have changed
+ * @param policy holds until the ledger has one
  */
 public record GatewaySettings(
     String host,
     int port,
     Path scratch,
+    Path auditFile,
     String graphBase,
     @Nullable String rootTokenHash,
-    @Nullable Tls tls,
-    List<String> allowedOrigins,
-    List<String> allowedAddresses,
+    @Nullable Supplier<HttpsFiles> https,
+    Policy policy,
     CopySettings copies) {
-  /** PEM files for HTTPS: a certificate chain and its PKCS #8 key. */
-  public record Tls(Path certificate, Path key) {}
-
   public static String newToken() {
     return Secrets.create();
   }

@@ -73,4 +73,8 @@ public final class TestServer implements AutoCloseable {
     server.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
+
+  public HttpServer server() {
+    return server;
+  }
 }

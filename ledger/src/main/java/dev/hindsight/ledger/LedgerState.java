@@ -34,7 +34,7 @@ public final class LedgerState {
 
   public static final int MAX_GRAPHS = 250_000;
 
-  static final int MAX_SETTINGS = 1024;
+  static final int MAX_SETTINGS = 16_384;
   static final int MAX_SETTING_CHARACTERS = 16_384;
   private static final int MAX_UNAPPLIED_COMMITS = 200_000;
   private static final Outcome DONE = new Outcome.Done();

@@ -1,20 +1,50 @@
 package dev.hindsight.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** A command that changes a cluster while it serves. */
 abstract class ChangeCommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
   @Mixin FolderOption folder = new FolderOption();
 
   abstract void change(Changer changer) throws IOException;
 
+  boolean onlyLooks() {
+    return false;
+  }
+
   @Override
   public final Integer call() throws IOException {
     try (Changer changer = new Changer(folder.open())) {
-      change(changer);
+      if (onlyLooks()) {
+        change(changer);
+      } else {
+        changeOnRecord(changer, lineOf(requireNonNull(spec)));
+      }
     }
     return 0;
+  }
+
+  /** The start is noted too, since a command may be killed midway. */
+  private void changeOnRecord(Changer changer, String line) throws IOException {
+    changer.operator().audit(line, "STARTED");
+    String result = "FAILED";
+    try {
+      change(changer);
+      result = "OK";
+    } finally {
+      changer.operator().audit(line, result);
+    }
+  }
+
+  static String lineOf(CommandSpec command) {
+    return String.join(" ", command.root().commandLine().getParseResult().originalArgs());
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
@@ -15,6 +16,7 @@ import dev.hindsight.cli.local.Patience;
 import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -61,6 +63,14 @@ final class Changer implements AutoCloseable {
         number == null || (number >= 0 && number < shards.size()),
         name + " has shards 0 to " + (shards.size() - 1));
     return number == null ? shards : List.of(shards.get(number));
+  }
+
+  /** Has every gateway follow this policy. */
+  void publish(Policy policy) {
+    Change.Setting setting = policy.asSetting();
+    if (!setting.value().equals(Policy.textIn(Fiber.await(operator.ledger().snapshot())))) {
+      Fiber.await(operator.ledger().amend(setting));
+    }
   }
 
   /** Tells every node where this one is. */

@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Drain.class,
       NodeCommands.RemoveNode.class,
       NodeCommands.Restart.class,
+      TrustCommands.Set.class,
+      TrustCommands.Renew.class,
       RebalanceCommand.class,
       LedgerCommands.Status.class,
       LedgerCommands.Resume.class,

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,6 +44,11 @@ final class LedgerCommands {
 
   @Command(name = "ledger-status", description = "Show what each ledger member says of itself.")
   static final class Status extends ChangeCommand {
+    @Override
+    boolean onlyLooks() {
+      return true;
+    }
+
     @Override
     void change(Changer changer) {
       Map<String, MemberStatus> answers = new HashMap<>();
@@ -131,7 +137,12 @@ final class LedgerCommands {
       String token = GatewaySettings.newToken();
       List<Change.Setting> tokens =
           config.tls()
-              ? Tokens.startingOver(new Secrets(changer.cluster().folder()).rootToken(), token)
+              ? Stream.concat(
+                      Tokens.startingOver(
+                          new Secrets(changer.cluster().folder()).rootToken(), token)
+                          .stream(),
+                      Stream.of(config.settings().policy().asSetting()))
+                  .toList()
               : List.of();
       awaitMembers(changer);
       long inDoubt =

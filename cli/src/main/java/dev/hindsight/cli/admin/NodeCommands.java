@@ -15,6 +15,7 @@ import dev.hindsight.cli.local.Patience;
 import dev.hindsight.cli.node.NodeControl;
 import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -269,18 +270,29 @@ final class NodeCommands {
       name = "restart",
       description = {
         "Restart nodes one at a time, each once the last is ready and it can be spared.",
+        "A gateway first finishes its requests, for up to a minute.",
         "On real machines a node exits, and its service manager must start it again."
       })
   static final class Restart extends ChangeCommand {
     @Parameters(paramLabel = "NAME", description = "Default: every node.")
     List<String> names = List.of();
 
+    @Option(
+        names = "--pause",
+        paramLabel = "TIME",
+        description = "Between two gateways, for a balancer to take the first back. Default: 5s.")
+    Duration pause = Duration.ofSeconds(5);
+
     @Override
     void change(Changer changer) throws IOException {
       LocalCluster cluster = changer.cluster();
       List<NodeConfig> nodes =
           (names.isEmpty() ? cluster.names() : names).stream().map(cluster.config()::node).toList();
+      long nextGatewayNanos = System.nanoTime();
       for (NodeConfig node : nodes) {
+        if (node.has(Role.GATEWAY)) {
+          Fiber.sleepNanos(Math.max(0, nextGatewayNanos - System.nanoTime()));
+        }
         requireSpare(changer, node);
         long formerLife = changer.operator().report(node.name()).life();
         if (cluster.isLocal()) {
@@ -293,6 +305,9 @@ final class NodeCommands {
               .tell(node.name(), Service.NODE, NodeControl.Request.EXIT.encode());
         }
         changer.awaitReady(node.name(), formerLife);
+        if (node.has(Role.GATEWAY)) {
+          nextGatewayNanos = System.nanoTime() + pause.toNanos();
+        }
         System.out.printf(
             "%s has restarted (%d of %d).%n", node.name(), nodes.indexOf(node) + 1, nodes.size());
       }

@@ -2,31 +2,29 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Settings;
+import dev.hindsight.gateway.access.Policy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Options that are saved in the configuration, and that a later start may change. */
 final class SettingsOptions {
-  @Option(
-      names = "--allow-origin",
-      paramLabel = "ORIGIN",
-      description = "Lets web pages from this origin read and write. Repeatable.")
-  @Nullable List<String> origins;
+  @Mixin PolicyOptions policy = new PolicyOptions();
 
   @Option(
-      names = "--allow-address",
-      paramLabel = "URL",
-      description = "Lets SERVICE and LOAD open addresses under this one. Repeatable.")
-  @Nullable List<String> addresses;
+      names = "--balancer",
+      paramLabel = "HOST[:PORT]",
+      description = "A further name for gateways' certificates. Repeatable.")
+  @Nullable List<String> balancers;
 
   @Option(
       names = "--graph-base",
       paramLabel = "URL",
-      description = "Names the graph at /data/PATH URL/data/PATH. Default: the first gateway's.")
+      description = "Names the graph at /data/PATH URL/data/PATH. Default: the cluster's address.")
   @Nullable String graphBase;
 
   @Option(
@@ -56,6 +54,15 @@ final class SettingsOptions {
   @Nullable List<String> noCopy;
 
   Settings over(Settings former) {
+    return over(former, policy.over(former.policy()));
+  }
+
+  /** Whether they change anything that nodes read only as they start. */
+  boolean needRestart(Settings former) {
+    return !over(former, former.policy()).equals(former);
+  }
+
+  private Settings over(Settings former, Policy trusted) {
     Map<Role, List<String>> options = new TreeMap<>();
     if (javaOptions != null) {
       javaOptions.forEach(
@@ -64,16 +71,15 @@ final class SettingsOptions {
                   role, Stream.of(text.split("\\s+")).filter(word -> !word.isEmpty()).toList()));
     }
     return new Settings(
-        origins == null ? former.allowedOrigins() : nonEmpty(origins),
-        addresses == null ? former.allowedAddresses() : nonEmpty(addresses),
+        trusted.allowedOrigins(),
+        trusted.allowedAddresses(),
+        trusted.trustedProxies(),
+        trusted.signOn(),
+        PolicyOptions.replacing(former.balancers(), balancers),
         graphBase == null ? former.graphBase() : graphBase,
         loops == null ? former.loops() : loops,
         javaOptions == null ? former.javaOptions() : options,
         copyMemory == null ? former.copyMemory() : copyMemory,
-        noCopy == null ? former.noCopy() : nonEmpty(noCopy));
-  }
-
-  private static List<String> nonEmpty(List<String> values) {
-    return values.stream().filter(value -> !value.isEmpty()).toList();
+        PolicyOptions.replacing(former.noCopy(), noCopy));
   }
 }

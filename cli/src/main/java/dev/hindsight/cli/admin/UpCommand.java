@@ -58,6 +58,12 @@ final class UpCommand implements Callable<Integer> {
       cluster.up(
           ready -> progress.show(() -> "Starting: " + ready + " of " + count + " nodes are ready"));
     }
+    if (!isNew && settings.policy.isGiven()) {
+      try (Changer changer = new Changer(cluster)) {
+        changer.publish(cluster.config().settings().policy());
+        changer.operator().audit(ChangeCommand.lineOf(requireNonNull(spec)), "OK");
+      }
+    }
     System.out.printf(
         "The cluster is up, with %d node%s. Gateways:%n", count, count == 1 ? "" : "s");
     cluster.config().gateways().forEach(gateway -> System.out.println("  " + gateway));
@@ -80,12 +86,14 @@ final class UpCommand implements Callable<Integer> {
     cluster.requireLocal();
     ClusterConfig config = cluster.config();
     ClusterConfig changed = config.withSettings(settings.over(config.settings()));
-    if (port != null && port != config.gateways().getFirst().getPort()) {
+    boolean moves = port != null && port != config.gateways().getFirst().getPort();
+    if (port != null && moves) {
       changed = LocalCluster.withGatewaysFrom(changed, port);
     }
     if (!changed.equals(config)) {
       Usage.require(
-          cluster.names().stream().allMatch(name -> cluster.process(name).find().isEmpty()),
+          !(moves || settings.needRestart(config.settings()))
+              || cluster.names().stream().allMatch(name -> cluster.process(name).find().isEmpty()),
           "run 'cluster down' before changing the cluster's ports or settings");
       cluster.reconfigure(changed);
     }

@@ -2,10 +2,11 @@ package dev.hindsight.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.config.Json;
+import dev.hindsight.gateway.access.TokenOrder;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,12 +30,15 @@ public final class TokenCommand {
   void create(
       @Mixin GatewayOptions gateway,
       @Mixin Rights rights,
+      @Option(
+              names = "--expires",
+              paramLabel = "WHEN",
+              description = "Such as 12h, 30d or 2030-01-31T00:00:00Z. Default: with its maker.")
+          @Nullable String expires,
       @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     String body =
-        Json.pretty(
-            Map.of(
-                "name", name, "read", rights.read, "write", rights.write, "admin", rights.admin));
+        Json.pretty(new TokenOrder(name, rights.read, rights.write, rights.admin, expires));
     JsonNode made =
         gateway.ask(
             client ->
@@ -50,9 +54,14 @@ public final class TokenCommand {
     outline.print(gateway.ask(client -> client.request("/tokens")));
   }
 
-  @Command(name = "revoke", description = "Revoke a token on every gateway.")
-  void revoke(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "NAME") String name)
+  @Command(name = "revoke", description = "Revoke a token, and those that came from it.")
+  void revoke(
+      @Mixin GatewayOptions gateway,
+      @Option(names = "--keep-made", description = "Spare the tokens that it made.") boolean keep,
+      @Parameters(paramLabel = "NAME") String name)
       throws IOException {
-    gateway.ask(client -> client.request("/tokens/" + GatewayClient.escape(name)).DELETE());
+    gateway.ask(
+        client ->
+            client.request("/tokens/" + GatewayClient.escape(name), "keep-made", keep).DELETE());
   }
 }

@@ -77,10 +77,14 @@ public record ClusterConfig(
         : this;
   }
 
-  /** As set, or else the first gateway's address. */
+  /** As set, or else the first balancer's address, or the first gateway's. */
   public String graphBase() {
     return Objects.requireNonNullElseGet(
-        settings.graphBase(), () -> gateways().getFirst().toString());
+        settings.graphBase(),
+        () ->
+            settings.balancers().isEmpty()
+                ? gateways().getFirst().toString()
+                : "https://" + settings.balancers().getFirst());
   }
 
   public NodeConfig node(String name) {

@@ -2,6 +2,7 @@ package dev.hindsight.cli.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.gateway.http.HttpsFiles;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
@@ -39,6 +40,14 @@ public record Secrets(Path folder) {
 
   public Path key() {
     return folder.resolve("key.pem");
+  }
+
+  /** What a gateway shows to clients: the company's own certificate if it is there. */
+  public HttpsFiles https() {
+    Path own = folder.resolve("https-certificate.pem");
+    return Files.exists(own)
+        ? new HttpsFiles(own, folder.resolve("https-key.pem"))
+        : new HttpsFiles(certificate(), key());
   }
 
   public Path adminToken() {

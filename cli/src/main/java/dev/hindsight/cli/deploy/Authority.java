@@ -16,8 +16,11 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -81,16 +84,15 @@ public final class Authority {
     throw Usage.error(from.folder() + " does not hold a certificate authority");
   }
 
-  /** Writes a key and a certificate that are good for a node's name and for its host. */
-  public void issue(String node, String host, Secrets into) throws IOException {
+  /** Writes a key and a certificate that are good for a node's name and for its hosts. */
+  public void issue(String node, List<String> hosts, Secrets into) throws IOException {
     try {
       KeyPair keys = newKeys();
-      GeneralName[] names = {
-        new GeneralName(GeneralName.dNSName, node),
-        Host.isNumeric(host)
-            ? new GeneralName(GeneralName.iPAddress, host.replaceAll("[\\[\\]]", ""))
-            : new GeneralName(GeneralName.dNSName, host)
-      };
+      GeneralName[] names =
+          Stream.concat(
+                  Stream.of(new GeneralName(GeneralName.dNSName, node)),
+                  hosts.stream().map(Authority::nameOf))
+              .toArray(GeneralName[]::new);
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder draft =
           draft(certificate.getSubject(), new X500Name("CN=" + node), keys)
@@ -109,6 +111,23 @@ public final class Authority {
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw new IOException("cannot make a certificate: " + failure.getMessage(), failure);
     }
+  }
+
+  private static GeneralName nameOf(String host) {
+    return Host.isNumeric(host)
+        ? new GeneralName(GeneralName.iPAddress, host.replaceAll("[\\[\\]]", ""))
+        : new GeneralName(GeneralName.dNSName, host);
+  }
+
+  /** When a node's certificate or its authority's ends, whichever comes first. */
+  public static Instant firstEnd(Secrets node) throws IOException {
+    Instant first = Instant.MAX;
+    for (Path file : List.of(node.authority(), node.certificate())) {
+      if (readPem(file) instanceof X509CertificateHolder certificate) {
+        first = Collections.min(List.of(first, certificate.getNotAfter().toInstant()));
+      }
+    }
+    return first;
   }
 
   private static KeyPair newKeys() throws GeneralSecurityException {

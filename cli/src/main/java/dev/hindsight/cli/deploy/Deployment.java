@@ -14,6 +14,7 @@ import dev.hindsight.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +50,10 @@ public final class Deployment {
             (index, name, roles) -> node(name, roles, hosts.get(index), httpPort, taken));
     Secrets secrets = new Secrets(folder);
     Authority authority = Authority.create(secrets);
-    authority.issue(Secrets.OPERATOR, Secrets.OPERATOR, secrets);
+    authority.issue(Secrets.OPERATOR, List.of(), secrets);
     TextFiles.writePrivate(secrets.adminToken(), GatewaySettings.newToken() + "\n");
     for (NodeConfig node : config.nodes()) {
-      equip(node, authority, secrets);
+      equip(node, settings, authority, secrets);
     }
     config.write(folder.resolve(ClusterConfig.FILE_NAME));
     return config;
@@ -97,14 +98,30 @@ public final class Deployment {
     Usage.require(taken.add(host.address()), "another node already has " + host.address());
     NodeConfig node = node(name, roles, host, httpPort, taken);
     Secrets secrets = new Secrets(folder);
-    equip(node, Authority.read(secrets), secrets);
+    equip(node, config.settings(), Authority.read(secrets), secrets);
     return config.withNode(node);
   }
 
-  private static void equip(NodeConfig node, Authority authority, Secrets operator)
+  /** Writes new keys and certificates for these nodes. */
+  public static void renew(Path folder, ClusterConfig config, List<String> names)
+      throws IOException {
+    Secrets secrets = new Secrets(folder);
+    Authority authority = Authority.read(secrets);
+    for (NodeConfig node : names.stream().map(config::node).toList()) {
+      equip(node, config.settings(), authority, secrets);
+    }
+  }
+
+  private static void equip(
+      NodeConfig node, Settings settings, Authority authority, Secrets operator)
       throws IOException {
     Secrets own = operator.issuedTo(node.name());
-    authority.issue(node.name(), ((Address.Tcp) Address.parse(node.address())).host(), own);
+    List<String> hosts = new ArrayList<>();
+    hosts.add(((Address.Tcp) Address.parse(node.address())).host());
+    if (node.has(Role.GATEWAY)) {
+      settings.balancers().forEach(name -> hosts.add(name.replaceFirst(":\\d+$", "")));
+    }
+    authority.issue(node.name(), hosts, own);
     TextFiles.writePrivate(
         own.folder().resolve("node.env"), "HINDSIGHT_NODE=" + node.name() + "\n");
     if (node.has(Role.GATEWAY)) {

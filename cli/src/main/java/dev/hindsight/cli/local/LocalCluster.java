@@ -32,7 +32,10 @@ import java.util.stream.IntStream;
 public final class LocalCluster {
   private static final String LOOPBACK = "127.0.0.1:";
   private static final Duration START_LIMIT = Duration.ofMinutes(10);
-  private static final Duration STOP_LIMIT = Duration.ofSeconds(20);
+  private static final Duration DOWN_LIMIT = Duration.ofSeconds(20);
+
+  /** A gateway that stops alone has time to drain. */
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(90);
 
   private final Path folder;
   private ClusterConfig config;
@@ -115,7 +118,9 @@ public final class LocalCluster {
   }
 
   public void requireLocal() {
-    Usage.require(isLocal(), "this cluster's nodes are started and stopped on their own machines");
+    Usage.require(
+        isLocal(),
+        "this cluster's nodes are started and stopped on their own machines; 'cluster set' changes its settings");
   }
 
   public Path folder() {
@@ -240,8 +245,8 @@ public final class LocalCluster {
 
   /** Stops all nodes: gateways first, so that what they have learned reaches the planners. */
   public void down() {
-    stop(config.namesWith(Role.GATEWAY));
-    stop(names());
+    stop(config.namesWith(Role.GATEWAY), DOWN_LIMIT);
+    stop(names(), DOWN_LIMIT);
   }
 
   /** Kills every node and deletes the folder. */
@@ -252,11 +257,15 @@ public final class LocalCluster {
 
   /** Asks nodes to stop, and kills those that do not. */
   public void stop(List<String> nodes) {
+    stop(nodes, STOP_LIMIT);
+  }
+
+  private void stop(List<String> nodes, Duration limit) {
     requireLocal();
     List<ProcessHandle> running =
         nodes.stream().flatMap(name -> process(name).find().stream()).toList();
     running.forEach(ProcessHandle::destroy);
-    Patience.await(STOP_LIMIT, () -> running.stream().allMatch(NodeProcess::hasGone));
+    Patience.await(limit, () -> running.stream().allMatch(NodeProcess::hasGone));
     nodes.forEach(name -> process(name).kill());
   }
 }

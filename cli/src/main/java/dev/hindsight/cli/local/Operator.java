@@ -32,6 +32,8 @@ public final class Operator implements AutoCloseable {
   /** A command that has just started makes its TLS handshakes slowly, and one after another. */
   private static final long HANDSHAKE_MILLIS = 40;
 
+  private static final long AUDIT_TIMEOUT_MILLIS = 3_000;
+
   private final ClusterConfig config;
   private final Path layoutFile;
   private final NettyNetwork network;
@@ -58,16 +60,20 @@ public final class Operator implements AutoCloseable {
     long timeoutMillis =
         REPORT_TIMEOUT_MILLIS + (config.tls() ? HANDSHAKE_MILLIS * nodes.size() : 0);
     for (String node : nodes) {
-      asked.put(
-          node,
-          network
-              .call(node, Service.NODE, NodeControl.Request.REPORT.encode(), timeoutMillis)
-              .thenApply(NodeReport::decode)
-              .exceptionally(_ -> NodeReport.UNREACHABLE));
+      asked.put(node, NodeReport.ask(network, node, timeoutMillis));
     }
     Map<String, NodeReport> reports = new LinkedHashMap<>();
     asked.forEach((node, report) -> reports.put(node, report.join()));
     return reports;
+  }
+
+  /** Has the gateways that answer note a command in their audit logs. */
+  public void audit(String command, String result) {
+    byte[] event = NodeControl.auditing(System.getProperty("user.name"), command, result);
+    config.namesWith(Role.GATEWAY).stream()
+        .map(node -> network.call(node, Service.NODE, event, AUDIT_TIMEOUT_MILLIS))
+        .toList()
+        .forEach(noted -> noted.exceptionally(_ -> event).join());
   }
 
   public NodeReport report(String node) {

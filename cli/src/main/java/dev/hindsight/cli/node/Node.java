@@ -6,6 +6,7 @@ import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.deploy.Authority;
 import dev.hindsight.cli.deploy.Host;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.ExtractService;
@@ -24,16 +25,19 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -59,6 +63,10 @@ public final class Node {
   /** The same in a local cluster, where one machine holds every other node too. */
   private static final double LOCAL_COPY_SHARE = 0.25;
 
+  private static final String AUDIT_FILE = "audit.jsonl";
+
+  static final String LEDGER_WAIT = "ledger: ";
+
   private final ClusterConfig config;
   private final NodeConfig self;
   private final Secrets secrets;
@@ -74,6 +82,7 @@ public final class Node {
 
   private Supplier<List<ShardStatus>> shards = List::of;
   private Supplier<Map<Integer, Long>> reads = Map::of;
+  private @Nullable Gateway gateway;
 
   Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
     this.config = ClusterConfig.read(configFile);
@@ -129,9 +138,15 @@ public final class Node {
       startReplica(folder.of(Role.REPLICA), network, ledger);
     }
     if (self.has(Role.GATEWAY)) {
-      startGateway(folder.of(Role.GATEWAY), network, ledger);
+      startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
     }
-    network.serve(Service.NODE, new NodeControl(this::report));
+    Optional<Instant> certificatesEnd =
+        config.tls() ? Optional.of(Authority.firstEnd(secrets)) : Optional.empty();
+    network.serve(
+        Service.NODE,
+        new NodeControl(
+            () -> report(data.toFile(), certificatesEnd),
+            event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event))));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     return keep(AddressWatch.start(self, network, ledger)).displaced();
   }
@@ -162,7 +177,7 @@ public final class Node {
                 network,
                 config.firstLayout(),
                 ReplicaServer.witnesses(network)));
-    waits.add(() -> member.isReady() ? Stream.empty() : Stream.of("ledger: " + member.state()));
+    waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
   private void startPlanner(Path folder, Network network) {
@@ -193,7 +208,7 @@ public final class Node {
                             .orElse("waiting for the ledger")));
   }
 
-  private void startGateway(Path folder, NettyNetwork network, LedgerClient ledger)
+  private void startGateway(Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger)
       throws IOException {
     Address.Tcp http = local(self.httpAddress());
     GatewaySettings settings =
@@ -201,21 +216,24 @@ public final class Node {
             http.host(),
             http.port(),
             folder,
+            auditFile,
             config.graphBase(),
             config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
-            config.tls() ? new GatewaySettings.Tls(secrets.certificate(), secrets.key()) : null,
-            config.settings().allowedOrigins(),
-            config.settings().allowedAddresses(),
+            config.tls() ? secrets::https : null,
+            config.settings().policy(),
             new CopySettings(
                 Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes),
                 Set.copyOf(config.settings().noCopy())));
-    keep(
-        Gateway.start(
-            settings,
-            network,
-            ledger,
-            config.namesWith(Role.PLANNER),
-            config.namesWith(Role.GATEWAY)));
+    gateway =
+        keep(
+            Gateway.start(
+                settings,
+                network,
+                ledger,
+                config.namesWith(Role.PLANNER),
+                config.namesWith(Role.GATEWAY),
+                new KnownNodes(config, self.name(), network, ledger)));
+    parts.push(gateway::drain);
     // A store that is down does not make a gateway unready here: its own nodes say so.
     waits.add(
         () ->
@@ -249,7 +267,8 @@ public final class Node {
             });
   }
 
-  private NodeReport report() {
+  private NodeReport report(File disk, Optional<Instant> certificatesEnd) {
+    Optional<Instant> httpsEnd = Optional.ofNullable(gateway).flatMap(Gateway::certificateEnd);
     String waiting = waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
     return new NodeReport(
         waiting.isEmpty() ? NodeState.READY : NodeState.STARTING,
@@ -258,7 +277,13 @@ public final class Node {
         shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
         reads.get(),
-        System.nanoTime() - bornNanos);
+        System.nanoTime() - bornNanos,
+        disk.getUsableSpace(),
+        disk.getTotalSpace(),
+        Stream.concat(certificatesEnd.stream(), httpsEnd.stream())
+            .mapToLong(Instant::getEpochSecond)
+            .min()
+            .orElse(0));
   }
 
   private <T extends AutoCloseable> T keep(T part) {

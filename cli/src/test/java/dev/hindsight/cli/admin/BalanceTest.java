@@ -28,7 +28,8 @@ class BalanceTest {
   }
 
   private static NodeReport report(long cpuNanos, int shard, long reads) {
-    return new NodeReport(NodeState.READY, "", 1, List.of(), cpuNanos, Map.of(shard, reads), 1000);
+    return new NodeReport(
+        NodeState.READY, "", 1, List.of(), cpuNanos, Map.of(shard, reads), 1000, 0, 0, 0);
   }
 
   @Test

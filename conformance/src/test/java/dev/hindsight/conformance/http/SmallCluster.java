@@ -9,6 +9,8 @@ import dev.hindsight.copy.ExtractService;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.LedgerServer;
@@ -23,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
@@ -81,22 +84,49 @@ final class SmallCluster implements AutoCloseable {
             "127.0.0.1",
             0,
             folder.resolve(name),
+            auditFile(),
             GRAPH_BASE,
             hash,
             null,
-            origins,
-            addresses,
+            new Policy(origins, addresses, List.of(), null),
             new CopySettings(64 << 20, Set.of()));
     Gateway gateway =
         keep(
             Gateway.start(
-                settings, network, keep(LedgerClient.connect(network, HUB)), HUB, List.of(name)));
+                settings,
+                network,
+                keep(LedgerClient.connect(network, HUB)),
+                HUB,
+                List.of(name),
+                new OnlyHub()));
 
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());
   }
 
   Client gateway() {
     return gateway(null, List.of(), List.of());
+  }
+
+  /** All gateways share it. */
+  Path auditFile() {
+    return folder.resolve("audit.jsonl");
+  }
+
+  LedgerClient ledger() {
+    return keep(LedgerClient.connect(networks.start("operator-" + parts.size()), HUB));
+  }
+
+  private static final class OnlyHub implements Fleet {
+    @Override
+    public CompletableFuture<List<Member>> ask() {
+      return CompletableFuture.completedFuture(
+          List.of(new Member("hub", List.of("ledger"), true, true, 1, 2, Integer.MAX_VALUE)));
+    }
+
+    @Override
+    public List<String> gateways() {
+      return List.of("http://127.0.0.1:1");
+    }
   }
 
   /** Polls until the test's own timeout. */

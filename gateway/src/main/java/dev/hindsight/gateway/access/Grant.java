@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a token may do, by names of stores. Each right includes those before it.
+ * What a token or a group may do, by names of stores. Each right includes those before it.
  *
  * @param admin the stores for which it may make and revoke tokens
  */

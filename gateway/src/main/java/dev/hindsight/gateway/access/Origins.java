@@ -40,15 +40,22 @@ public final class Origins {
   }
 
   public void checkHost(Exchange exchange) {
+    if (!knowsHost(exchange)) {
+      throw new HindsightException(
+          ErrorCode.FORBIDDEN,
+          "a gateway without tokens answers only to localhost and to allowed origins' names");
+    }
+  }
+
+  boolean knowsHost(Exchange exchange) {
     String host = exchange.header(HttpHeaderNames.HOST);
     if (open && host != null && !host.equals(knownHost)) {
       if (!LOOPBACK.matcher(host).matches() && !isAllowedHost(host.toLowerCase(Locale.ROOT))) {
-        throw new HindsightException(
-            ErrorCode.FORBIDDEN,
-            "a gateway without tokens answers only to localhost and to allowed origins' names");
+        return false;
       }
       knownHost = host;
     }
+    return true;
   }
 
   private boolean isAllowedHost(String host) {

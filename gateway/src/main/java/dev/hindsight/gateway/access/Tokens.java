@@ -6,135 +6,172 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.security.MessageDigest;
-import java.util.Base64;
-import java.util.Collection;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tokens, kept in the catalog's settings as the hash of each secret and its {@link Grant}. */
+/**
+ * The cluster's own tokens, kept in the catalog's settings under the hash of each secret. A token
+ * holds only while its parent is there, so removing one entry revokes all that came from it.
+ */
 public final class Tokens {
-  /** The identity of a caller with no token. */
-  public static final String ANONYMOUS = "";
-
   private static final String KEY_PREFIX = "token/v1/";
   private static final String REVOKED_ROOT_PREFIX = "revoked-root/v1/";
 
   /** Below the ledger's limit on settings, so that there is room to revoke the root token. */
-  private static final int MAX_TOKENS = 1000;
+  private static final int MAX_TOKENS = 16_000;
+
+  private static final int MAX_CHARACTERS = 8 << 20;
+  private static final int MAX_GENERATIONS = 16;
+  private static final int MAX_SWEPT = 64;
+  private static final int SCANNED_PER_TURN = 1024;
 
   private final LedgerClient ledger;
   private final @Nullable String rootHash;
-  private final Rights root = Grant.ROOT.rights(Layout.EMPTY);
-  private final Cache<String, Grant> parsed =
-      Caffeine.newBuilder().maximumSize(MAX_TOKENS).executor(Runnable::run).build();
+  private final Cache<String, Token> parsed =
+      Caffeine.newBuilder().maximumSize(2 * MAX_TOKENS).executor(Runnable::run).build();
 
-  /** With no root token, callers without a token may do everything. */
-  public Tokens(LedgerClient ledger, @Nullable String rootHash) {
+  Tokens(LedgerClient ledger, @Nullable String rootHash) {
     this.ledger = ledger;
     this.rootHash = rootHash;
   }
 
-  /** The hash of the request's token, which is not checked yet, or {@link #ANONYMOUS}. */
-  public static String identity(Exchange exchange) {
-    String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
-    if (header == null) {
-      return ANONYMOUS;
-    }
-    String value = header.substring(header.indexOf(' ') + 1).strip();
-    if (header.regionMatches(true, 0, "Basic ", 0, "Basic ".length())) {
-      try {
-        String pair = new String(Base64.getDecoder().decode(value), UTF_8);
-        value = pair.substring(pair.indexOf(':') + 1);
-      } catch (IllegalArgumentException _) {
-        throw unauthenticated("the Basic credentials are not Base64");
-      }
-    }
-    return Secrets.hash(value);
-  }
-
-  /** The rights of a caller whose rights are not in the catalog, and otherwise null. */
-  public @Nullable Rights fixedRights(String identity) {
-    if (identity.equals(ANONYMOUS) && rootHash != null) {
-      throw unauthenticated("send a token, as 'Authorization: Bearer TOKEN'");
-    }
-    return identity.equals(ANONYMOUS)
-            || (rootHash != null
-                && MessageDigest.isEqual(identity.getBytes(UTF_8), rootHash.getBytes(UTF_8)))
-        ? root
-        : null;
-  }
-
   /** Refuses the root token if it has been revoked. */
-  public void checkRoot(@Nullable Catalog catalog) {
-    if (catalog != null && catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash)) {
-      throw unauthenticated("the root token was revoked");
+  void checkRoot(Catalog catalog) {
+    if (catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash)) {
+      throw Callers.unauthenticated("the root token was revoked");
     }
   }
 
-  public boolean isIssued(String identity, @Nullable Catalog catalog) {
-    return catalog != null && catalog.settings().containsKey(KEY_PREFIX + identity);
+  /** The token, unless it has been revoked. It may have expired. */
+  @Nullable Token find(String hash, Catalog catalog) {
+    Token token = stored(hash, catalog);
+    return token != null && token.hasRights() && ancestors(token, catalog) != null ? token : null;
   }
 
-  public Rights rights(String identity, Catalog catalog) {
-    String grant = catalog.settings().get(KEY_PREFIX + identity);
-    if (grant == null) {
-      throw unauthenticated("the token is not known, or was revoked");
+  Token require(String hash, Catalog catalog) {
+    Token token = find(hash, catalog);
+    if (token == null) {
+      throw Callers.unauthenticated("the token is not known, or was revoked");
     }
-    return parse(grant).rights(catalog.layout());
+    return token;
   }
 
-  /** The grants that the caller administers in full. */
-  public List<Grant> list(Rights caller, Catalog catalog) {
-    return administered(caller, catalog).values().stream()
-        .sorted(Comparator.comparing(Grant::name))
+  private @Nullable Token stored(String hash, Catalog catalog) {
+    String json = catalog.settings().get(KEY_PREFIX + hash);
+    return json == null ? null : parse(json);
+  }
+
+  private Token parse(String json) {
+    return parsed.get(json, _ -> Json.readStored(json, Token.class));
+  }
+
+  /** Their hashes, or null if one of them is gone. */
+  private @Nullable List<String> ancestors(Token token, Catalog catalog) {
+    List<String> hashes = new ArrayList<>();
+    for (String hash = token.parent(); hash != null; ) {
+      Token parent = stored(hash, catalog);
+      if (parent == null) {
+        return null;
+      }
+      hashes.add(hash);
+      hash = parent.parent();
+    }
+    return hashes;
+  }
+
+  /** The tokens that the caller administers in full. */
+  public List<Map<String, Object>> list(Rights rights, Catalog catalog) {
+    return all(catalog).values().stream()
+        .filter(token -> isAdministered(token, rights, catalog))
+        .sorted(Comparator.comparing(Token::name))
+        .map(Token::describe)
         .toList();
   }
 
-  /** Stores a new token and returns its secret, which cannot be read again. It waits. */
-  public String create(Rights caller, Catalog catalog, Grant grant) {
-    String name = Objects.toString(grant.name(), "");
-    if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}") || grant.stores().findAny().isEmpty()) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST,
-          "a token needs a name of letters, digits, '_', '.' and '-', and at least one right");
-    }
+  /** A new token's secret, which cannot be read again, and what may be told of it. */
+  public record Made(String secret, Map<String, Object> description) {}
+
+  /** Stores a new token, which ends no later than its parent. It waits. */
+  public Made create(Caller caller, Rights rights, Catalog catalog, TokenOrder order) {
+    Grant grant = order.grant();
     grant
         .stores()
         .filter(store -> !store.equals(Grant.EVERY_STORE))
-        .forEach(store -> caller.writableStore(catalog.layout(), store));
-    caller.require(covers(caller, grant, catalog), "administer those stores");
-    Collection<Grant> all = administered(root, catalog).values();
-    if (name.equals(root.name()) || all.stream().anyMatch(other -> other.name().equals(name))) {
-      throw new HindsightException(ErrorCode.CONFLICT, "there is already a token named " + name);
+        .forEach(store -> rights.writableStore(catalog.layout(), store));
+    rights.require(covers(rights, grant, catalog), "administer those stores");
+    Long end = order.endSecond(Instant.now());
+    Token parent = find(caller.identity(), catalog);
+    if (parent != null) {
+      requireWithin(
+          Objects.requireNonNull(ancestors(parent, catalog)).size() + 1 < MAX_GENERATIONS,
+          "a token can be the 16th in a line of makers, and no more");
+      Long limit = parent.endSecond();
+      end = limit == null || (end != null && end < limit) ? end : limit;
     }
-    if (all.size() >= MAX_TOKENS) {
-      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, "the limit is 1,000 tokens");
-    }
+    makeRoom(grant.name(), catalog);
+    Token token = new Token(grant, end, caller.name(), parent == null ? null : caller.identity());
     String secret = Secrets.create();
-    set(issuing(secret, grant));
-    return secret;
+    set(storing(Secrets.hash(secret), token));
+    return new Made(secret, token.describe());
   }
 
-  /** Removes a token. It waits. */
-  public void revoke(Rights caller, Catalog catalog, String name) {
-    if (name.equals(root.name()) && rootHash != null) {
-      caller.requireAdmin();
-      if (caller.name().equals(name)) {
+  /** Checks the name and the limits, and removes some entries that no longer serve. */
+  private void makeRoom(String name, Catalog catalog) {
+    Map<String, Token> all = all(catalog);
+    Set<@Nullable String> parents = new HashSet<>();
+    all.values().forEach(token -> parents.add(token.parent()));
+    List<String> dead = new ArrayList<>();
+    boolean taken = name.equals(Grant.ROOT.name());
+    for (Map.Entry<String, Token> entry : all.entrySet()) {
+      Token token = entry.getValue();
+      if (token.hasExpired()
+          || (token.parent() != null && ancestors(token, catalog) == null)
+          || !(token.hasRights() || parents.contains(entry.getKey()))) {
+        dead.add(token.name().equals(name) ? 0 : dead.size(), entry.getKey());
+      } else {
+        taken |= token.hasRights() && token.name().equals(name);
+      }
+    }
+    if (taken) {
+      throw new HindsightException(ErrorCode.CONFLICT, "there is already a token named " + name);
+    }
+    List<String> swept = dead.subList(0, Math.min(dead.size(), MAX_SWEPT));
+    Fiber.await(
+        CompletableFuture.allOf(
+            swept.stream()
+                .map(hash -> ledger.amend(removing(hash)))
+                .toArray(CompletableFuture<?>[]::new)));
+    requireWithin(all.size() - swept.size() < MAX_TOKENS, "the limit is 16,000 tokens");
+    requireWithin(
+        catalog.settings().values().stream().mapToLong(String::length).sum() < MAX_CHARACTERS,
+        "the tokens' lists of stores are over the limit of 8 MiB");
+  }
+
+  private static void requireWithin(boolean within, String limit) {
+    if (!within) {
+      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, limit);
+    }
+  }
+
+  /** Ends a token, and unless {@code keepMade}, all that came from it. It waits. */
+  public void revoke(Caller caller, Rights rights, Catalog catalog, String name, boolean keepMade) {
+    if (name.equals(Grant.ROOT.name()) && rootHash != null) {
+      rights.requireAdmin();
+      if (caller.isRoot()) {
         throw new HindsightException(
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
@@ -142,12 +179,24 @@ public final class Tokens {
       set(revokingRoot(rootHash));
       return;
     }
-    Map<String, Grant> named = administered(caller, catalog);
-    named.values().removeIf(grant -> !grant.name().equals(name));
+    Map<String, Token> named = all(catalog);
+    named
+        .values()
+        .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
     if (named.isEmpty()) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
     }
-    named.keySet().forEach(key -> set(new Change.Setting(key, "")));
+    Token own = find(caller.identity(), catalog);
+    if (!keepMade
+        && own != null
+        && Objects.requireNonNull(ancestors(own, catalog)).stream().anyMatch(named::containsKey)) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "your own token came from %s, and would end with it; use another, or keep-made"
+              .formatted(name));
+    }
+    named.forEach(
+        (hash, token) -> set(keepMade ? storing(hash, token.withoutRights()) : removing(hash)));
   }
 
   /**
@@ -156,12 +205,17 @@ public final class Tokens {
    */
   public static List<Change.Setting> startingOver(String rootSecret, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
-    return List.of(revokingRoot(Secrets.hash(rootSecret)), issuing(newSecret, heir));
+    return List.of(
+        revokingRoot(Secrets.hash(rootSecret)),
+        storing(Secrets.hash(newSecret), new Token(heir, null, null, null)));
   }
 
-  private static Change.Setting issuing(String secret, Grant grant) {
-    return new Change.Setting(
-        KEY_PREFIX + Secrets.hash(secret), new String(Json.write(grant), UTF_8));
+  private static Change.Setting storing(String hash, Token token) {
+    return new Change.Setting(KEY_PREFIX + hash, new String(Json.write(token), UTF_8));
+  }
+
+  private static Change.Setting removing(String hash) {
+    return new Change.Setting(KEY_PREFIX + hash, "");
   }
 
   private static Change.Setting revokingRoot(String hash) {
@@ -172,36 +226,27 @@ public final class Tokens {
     Fiber.await(ledger.amend(setting));
   }
 
-  private Map<String, Grant> administered(Rights caller, Catalog catalog) {
-    Map<String, Grant> grants = new HashMap<>();
-    catalog
-        .settings()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(KEY_PREFIX) && covers(caller, parse(value), catalog)) {
-                grants.put(key, parse(value));
-              }
-            });
-    return grants;
+  /** By hash. It lets other requests run meanwhile. */
+  private Map<String, Token> all(Catalog catalog) {
+    Map<String, Token> tokens = new HashMap<>();
+    for (Map.Entry<String, String> setting : catalog.settings().entrySet()) {
+      if (setting.getKey().startsWith(KEY_PREFIX)) {
+        tokens.put(setting.getKey().substring(KEY_PREFIX.length()), parse(setting.getValue()));
+        if (tokens.size() % SCANNED_PER_TURN == 0) {
+          Fiber.pass();
+        }
+      }
+    }
+    return tokens;
   }
 
-  private static boolean covers(Rights caller, Grant grant, Catalog catalog) {
-    return (grant.rights(catalog.layout()).read() & ~caller.admin()) == 0;
+  private boolean isAdministered(Token token, Rights rights, Catalog catalog) {
+    return token.hasRights()
+        && covers(rights, token.grant(), catalog)
+        && ancestors(token, catalog) != null;
   }
 
-  private Grant parse(String json) {
-    return parsed.get(
-        json,
-        _ -> {
-          try {
-            return Json.read(json.getBytes(UTF_8), Grant.class);
-          } catch (IOException damaged) {
-            throw new UncheckedIOException(damaged);
-          }
-        });
-  }
-
-  private static HindsightException unauthenticated(String problem) {
-    return new HindsightException(ErrorCode.UNAUTHENTICATED, problem);
+  private static boolean covers(Rights rights, Grant grant, Catalog catalog) {
+    return (grant.rights(catalog.layout()).read() & ~rights.admin()) == 0;
   }
 }

@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.commit.Writer;
-import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
@@ -25,7 +25,7 @@ public record Backend(
     HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,
     Writer writer,
-    Tokens tokens,
+    Callers callers,
     Admission admission,
     RunningCalls running,
     Fetcher fetcher,

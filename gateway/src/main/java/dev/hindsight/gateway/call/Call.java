@@ -8,8 +8,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.engine.Deadline;
+import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
@@ -47,9 +47,8 @@ public final class Call implements AutoCloseable {
 
   private final Backend backend;
   private final Exchange exchange;
-  private final String identity;
+  private final Caller caller;
   private final Object client;
-  private final @Nullable Rights fixedRights;
   private @Nullable Catalog catalog;
   private @Nullable Deadline deadline;
   private Lane.@Nullable Ticket ticket;
@@ -66,15 +65,11 @@ public final class Call implements AutoCloseable {
   public Call(Backend backend, Exchange exchange) {
     this.backend = backend;
     this.exchange = exchange;
-    identity = Tokens.identity(exchange);
-    fixedRights = backend.tokens().fixedRights(identity);
+    caller = backend.callers().recognise(exchange, this::catalog);
     client =
-        fixedRights == null
-            ? identity
-            : new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT));
-    if (fixedRights == null && !backend.tokens().isIssued(identity, backend.ledger().latest())) {
-      backend.tokens().rights(identity, catalog());
-    }
+        caller.isAnonymous() || caller.isRoot()
+            ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
+            : caller.identity();
   }
 
   public Backend backend() {
@@ -89,29 +84,13 @@ public final class Call implements AutoCloseable {
     return exchange.parameters();
   }
 
-  /** The hash of the caller's token. */
-  public String identity() {
-    return identity;
+  public Caller caller() {
+    return caller;
   }
 
   /** The caller's rights as of this call's snapshot. */
   public Rights rights() {
-    if (fixedRights == null) {
-      return backend.tokens().rights(identity, catalog());
-    }
-    if (!identity.equals(Tokens.ANONYMOUS)) {
-      backend.tokens().checkRoot(catalog());
-    }
-    return fixedRights;
-  }
-
-  /** For monitoring, which the root token can do while the ledger is down. */
-  public Rights lastKnownRights() {
-    if (fixedRights == null) {
-      return rights();
-    }
-    backend.tokens().checkRoot(backend.ledger().latest());
-    return fixedRights;
+    return backend.callers().rights(caller, this::catalog);
   }
 
   /** This call's snapshot, taken when first asked for. */
@@ -357,6 +336,8 @@ public final class Call implements AutoCloseable {
         TimeUnit.NANOSECONDS.toMillis(ageNanos()) / 1000.0,
         "state",
         waiting ? "waiting" : "running",
+        "caller",
+        caller.name(),
         "client",
         exchange.client().getHostAddress(),
         "shape",

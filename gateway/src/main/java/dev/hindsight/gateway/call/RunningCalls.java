@@ -28,7 +28,7 @@ public final class RunningCalls {
     boolean all = viewer.rights().admin() == Rights.ALL;
     Map<String, Call> visible = new LinkedHashMap<>();
     calls.stream()
-        .filter(call -> all || call.identity().equals(viewer.identity()))
+        .filter(call -> all || call.caller().identity().equals(viewer.caller().identity()))
         .sorted(Comparator.comparingLong(call -> call.exchange().arrivalNanos()))
         .forEach(call -> visible.put(call.id(), call));
     return visible;

@@ -3,8 +3,10 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
@@ -34,6 +36,9 @@ final class Connection extends ChannelDuplexHandler {
   private static final int STALLED_MINUTES = 5;
   private static final int MAX_PIPELINED_MESSAGES = 64;
 
+  /** Closing an idle connection loses a request that is on its way, so a busy client goes first. */
+  private static final int LAST_CALL_MILLIS = 1000;
+
   final Channel channel;
   final BodyBudget budget;
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
@@ -44,6 +49,7 @@ final class Connection extends ChannelDuplexHandler {
   private boolean started;
   private boolean handled;
   private boolean closing;
+  private boolean draining;
   private @Nullable CompletableFuture<Void> writable;
   private @Nullable Future<?> watch;
   private int quietMinutes;
@@ -169,6 +175,30 @@ final class Connection extends ChannelDuplexHandler {
     return closing;
   }
 
+  /** Makes the next response the last. If no request comes for it, the connection closes. */
+  void drain() {
+    draining = true;
+    channel.eventLoop().schedule(this::closeOnceIdle, LAST_CALL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  private void closeOnceIdle() {
+    if (current == null && pipelined.isEmpty()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (channel.isActive()) {
+      drain();
+    }
+  }
+
+  void interrupt(HindsightException cause) {
+    if (current != null) {
+      current.interrupt(cause);
+    }
+  }
+
   void closeAfterResponse() {
     closing = true;
   }
@@ -231,9 +261,7 @@ final class Connection extends ChannelDuplexHandler {
     }
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();
-    if (current != null) {
-      current.interrupt(new HindsightException(ErrorCode.CANCELLED, "the client has gone"));
-    }
+    interrupt(new HindsightException(ErrorCode.CANCELLED, "the client has gone"));
   }
 
   @Override

@@ -20,8 +20,10 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,10 @@ public final class Exchange {
   private @Nullable Future<?> timer;
   private @Nullable ErrorCode outcome;
   private @Nullable ErrorCode failed;
+  private @Nullable InetAddress forwardedClient;
+  private boolean forwardedSecurely;
+  private @Nullable String caller;
+  private @Nullable Map<String, Object> notes;
   private long budgetBytes;
 
   Exchange(Connection connection, HttpRequest request) {
@@ -117,7 +123,8 @@ public final class Exchange {
 
   /** The scheme, host and port, as the client names them. */
   public String origin() {
-    boolean secure = connection.channel.pipeline().first() instanceof SslHandler;
+    boolean secure =
+        forwardedSecurely || connection.channel.pipeline().first() instanceof SslHandler;
     return (secure ? "https://" : "http://")
         + request.headers().get(HttpHeaderNames.HOST, "localhost");
   }
@@ -139,8 +146,34 @@ public final class Exchange {
     return (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
   }
 
+  /** The peer, unless that is a trusted proxy. */
   public InetAddress client() {
-    return ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+    return forwardedClient != null
+        ? forwardedClient
+        : ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+  }
+
+  /** Takes a proxy's word for who the client is, and whether it used HTTPS. */
+  public void forwardedFor(InetAddress client, boolean securely) {
+    forwardedClient = client;
+    forwardedSecurely = securely;
+  }
+
+  public void signedInAs(String name) {
+    caller = name;
+  }
+
+  /** The caller's name, if it has been recognised. */
+  public @Nullable String caller() {
+    return caller;
+  }
+
+  /** What the audit log is to say of the request, beyond what its head shows. */
+  public Map<String, Object> notes() {
+    if (notes == null) {
+      notes = new LinkedHashMap<>();
+    }
+    return notes;
   }
 
   public EventLoop loop() {
@@ -329,6 +362,11 @@ public final class Exchange {
       connection.refusedNanos = System.nanoTime();
     }
     response.send(status, Problem.MEDIA_TYPE, Problem.of(failure, outcome));
+  }
+
+  /** What is known of a write if it has failed. Null for any other request. */
+  public @Nullable ErrorCode outcome() {
+    return outcome;
   }
 
   /** The code that the request failed with, if it did. */

@@ -6,6 +6,8 @@ import dev.hindsight.wire.Loops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -16,6 +18,8 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,11 @@ public final class HttpServer implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(128 << 10, 512 << 10);
 
+  private static final Duration LAST_ACCEPT = Duration.ofMillis(100);
+  private static final Duration LAST_WORDS = Duration.ofSeconds(4);
+
+  private final EventLoopGroup loops;
+  private volatile @Nullable SslContext tls;
   private final ChannelGroup connections;
   private final Channel listener;
 
@@ -42,8 +51,10 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       InetSocketAddress address,
       EventLoopGroup loops,
-      @Nullable SslContext tls,
+      @Nullable SslContext firstTls,
       Consumer<Exchange> handler) {
+    this.loops = loops;
+    tls = firstTls;
     connections = new DefaultChannelGroup(loops.next(), true);
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
@@ -68,8 +79,9 @@ public final class HttpServer implements AutoCloseable {
                       return;
                     }
                     connections.add(channel);
-                    if (tls != null) {
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    SslContext secure = tls;
+                    if (secure != null) {
+                      channel.pipeline().addLast(secure.newHandler(channel.alloc()));
                     }
                     channel
                         .pipeline()
@@ -91,6 +103,54 @@ public final class HttpServer implements AutoCloseable {
 
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** New connections use this certificate. */
+  public void secureWith(SslContext renewed) {
+    tls = renewed;
+  }
+
+  /**
+   * Takes no new connection, and waits until the others have had their answers. Requests that
+   * outlast the limit fail as {@code NOT_READY}.
+   */
+  public void drain(Duration limit) {
+    stopAccepting();
+    eachConnection(Connection::drain);
+    if (!connections.newCloseFuture().awaitUninterruptibly(limit.toMillis())) {
+      var stopping = new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
+      eachConnection(connection -> connection.interrupt(stopping));
+      connections.newCloseFuture().awaitUninterruptibly(LAST_WORDS.toMillis());
+    }
+  }
+
+  /**
+   * Closing resets the connections that wait to be accepted, so it follows a round of accepting.
+   */
+  private void stopAccepting() {
+    listener
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                context.close();
+              }
+            });
+    listener.closeFuture().awaitUninterruptibly(LAST_ACCEPT.toMillis());
+    listener.close().awaitUninterruptibly();
+    // The last connections may still be on their way to their loops.
+    loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+  }
+
+  private void eachConnection(Consumer<Connection> action) {
+    for (Channel channel : connections) {
+      channel
+          .eventLoop()
+          .execute(
+              () ->
+                  Optional.ofNullable(channel.pipeline().get(Connection.class)).ifPresent(action));
+    }
   }
 
   @Override

@@ -32,4 +32,13 @@ public final class Json {
   public static <T> T read(byte[] json, Class<T> type) throws IOException {
     return MAPPER.readValue(json, type);
   }
+
+  /** Reads what a gateway wrote. */
+  public static <T> T readStored(String json, Class<T> type) {
+    try {
+      return MAPPER.readValue(json, type);
+    } catch (IOException damaged) {
+      throw new UncheckedIOException(damaged);
+    }
+  }
 }

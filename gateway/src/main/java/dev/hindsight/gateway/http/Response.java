@@ -63,6 +63,10 @@ public final class Response {
     return this;
   }
 
+  public @Nullable String header(CharSequence name) {
+    return headers.get(name);
+  }
+
   /** Whether a part has been given, which only a failure can take back. */
   public boolean isCommitted() {
     return state != State.UNSENT;
@@ -192,8 +196,9 @@ public final class Response {
   }
 
   private void prepare(int status, int firstLength) {
-
-    if (!HttpUtil.isKeepAlive(request) || (!continued && HttpUtil.is100ContinueExpected(request))) {
+    if (connection.isDraining()
+        || !HttpUtil.isKeepAlive(request)
+        || (!continued && HttpUtil.is100ContinueExpected(request))) {
       connection.closeAfterResponse();
     }
     if (connection.isClosing()) {

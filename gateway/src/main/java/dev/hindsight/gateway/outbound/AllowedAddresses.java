@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +15,36 @@ public final class AllowedAddresses {
   /** Steps up the path, in the spellings that servers resolve. */
   private static final Pattern CLIMBING = Pattern.compile("(^|[/\\\\])\\.\\.([/\\\\;]|$)");
 
-  private final List<URI> prefixes = new ArrayList<>();
+  private final Supplier<List<String>> allowed;
 
+  /** Refuses a list with anything but web addresses. */
   public AllowedAddresses(List<String> prefixes) {
-    for (String text : prefixes) {
+    this(() -> prefixes);
+  }
+
+  /** Follows a list that changes. */
+  public AllowedAddresses(Supplier<List<String>> allowed) {
+    this.allowed = allowed;
+    prefixes();
+  }
+
+  private List<URI> prefixes() {
+    List<URI> prefixes = new ArrayList<>();
+    for (String text : allowed.get()) {
       URI prefix = web(text);
       if (prefix == null) {
         throw new HindsightException(
             ErrorCode.BAD_REQUEST, "an allowed address must be an http or https URL: " + text);
       }
-      this.prefixes.add(prefix);
+      prefixes.add(prefix);
     }
+    return prefixes;
   }
 
   /** The address, if it may be opened. */
   URI check(String text) {
     URI address = web(text);
-    if (address == null || prefixes.stream().noneMatch(prefix -> covers(prefix, address))) {
+    if (address == null || prefixes().stream().noneMatch(prefix -> covers(prefix, address))) {
       throw new HindsightException(
           ErrorCode.ADDRESS_NOT_ALLOWED, "the operator has not allowed the address <" + text + ">");
     }

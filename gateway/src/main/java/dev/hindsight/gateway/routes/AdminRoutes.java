@@ -1,16 +1,13 @@
 package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
-import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -62,44 +59,39 @@ record AdminRoutes(Learner learner) {
     if (victim == null) {
       throw Route.notFound(exchange);
     }
+    exchange.notes().put("cancelled", victim.caller().name());
     victim.cancel();
     exchange.response().json(200, Map.of("cancelled", path.getFirst()));
   }
 
   static void tokens(Call call) {
     Exchange exchange = call.exchange();
-    Tokens tokens = call.backend().tokens();
+    Tokens tokens = call.backend().callers().tokens();
     Rights rights = call.rights();
     rights.require(rights.admin() != 0, "administer a store");
     List<String> path = Route.segments(exchange, 1);
     if (!path.isEmpty()) {
       exchange.allow("DELETE");
-      tokens.revoke(rights, call.catalog(), path.getFirst());
+      tokens.revoke(
+          call.caller(),
+          rights,
+          call.catalog(),
+          path.getFirst(),
+          call.parameters().flag("keep-made"));
       exchange.response().json(200, Map.of("revoked", path.getFirst()));
       return;
     }
     exchange.allow("GET", "HEAD", "POST");
     if (exchange.method().equals("POST")) {
-      Grant grant = grantOf(exchange.bytes());
+      TokenOrder order = TokenOrder.read(exchange.bytes());
       Catalog catalog = call.renewCatalog();
-      String secret = tokens.create(call.rights(), catalog, grant);
-      exchange.response().json(201, Json.object("name", grant.name(), "token", secret));
+      Tokens.Made made = tokens.create(call.caller(), call.rights(), catalog, order);
+      exchange.notes().put("made", made.description());
+      Map<String, Object> answer = new LinkedHashMap<>(made.description());
+      answer.put("token", made.secret());
+      exchange.response().json(201, answer);
     } else {
       exchange.response().json(200, Map.of("tokens", tokens.list(rights, call.catalog())));
     }
-  }
-
-  private static Grant grantOf(byte[] json) {
-    try {
-      Grant grant = Json.read(json, Grant.class);
-      if (grant != null) {
-        return grant;
-      }
-    } catch (IOException _) {
-      // Refused below.
-    }
-    throw new HindsightException(
-        ErrorCode.BAD_REQUEST,
-        "the body must be JSON with a 'name', and lists of stores as 'read', 'write' or 'admin'");
   }
 }

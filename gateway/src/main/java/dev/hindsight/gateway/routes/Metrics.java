@@ -20,9 +20,14 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.ResourceBundle;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -35,8 +40,11 @@ public final class Metrics {
     0.001, 0.0025, 0.005, 0.01, 0.02, 0.04, 0.1, 0.25, 1, 5, 30, 300
   };
 
+  private static final ResourceBundle HELP = ResourceBundle.getBundle("metric-help", Locale.ROOT);
+
   private final Admission admission;
   private final Readiness readiness;
+  private final Probes probes;
   private final Supplier<Map<String, Number>> others;
   private final Counter failures =
       Counter.builder()
@@ -58,9 +66,14 @@ public final class Metrics {
       Stream.of(Route.values()).map(route -> durations.labelValues(route.label())).toList();
 
   /** The supplier's keys are names with their labels, as the text format writes them. */
-  public Metrics(Admission admission, Readiness readiness, Supplier<Map<String, Number>> others) {
+  public Metrics(
+      Admission admission,
+      Readiness readiness,
+      Probes probes,
+      Supplier<Map<String, Number>> others) {
     this.admission = admission;
     this.readiness = readiness;
+    this.probes = probes;
     this.others = others;
   }
 
@@ -78,13 +91,15 @@ public final class Metrics {
   void serve(Call call) {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
+    CompletableFuture<List<Fleet.Member>> members = probes.members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
-    Rights rights = call.lastKnownRights();
+    Rights rights = Probes.rightsDuring(survey, call);
     rights.require(rights.read() == Rights.ALL, "read every store");
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register(failures);
     registry.register(durations);
     addCluster(registry, survey);
+    addNodes(registry, Fiber.await(members));
     addLanes(registry, "running", Lane::running);
     addLanes(registry, "waiting", Lane::waiting);
     gauge(registry, "heap_used_bytes", "Heap in use, garbage included.")
@@ -95,12 +110,56 @@ public final class Metrics {
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }
-    others
-        .get()
-        .forEach((name, value) -> text.writeBytes((name + " " + value + "\n").getBytes(UTF_8)));
+    text.writeBytes(described(others.get()).getBytes(UTF_8));
     call.exchange()
         .response()
         .send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  /** Puts a help text and a type before each metric's first sample. */
+  private static String described(Map<String, Number> samples) {
+    StringBuilder text = new StringBuilder();
+    Set<String> seen = new HashSet<>();
+    new TreeMap<>(samples)
+        .forEach(
+            (sample, value) -> {
+              String name = sample.replaceFirst("\\{.*", "");
+              if (seen.add(name)) {
+                String help =
+                    HELP.containsKey(name) ? HELP.getString(name) : name.replace('_', ' ');
+                String type = name.endsWith("_total") ? "counter" : "gauge";
+                text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
+              }
+              text.append(sample).append(' ').append(value).append('\n');
+            });
+    return text.toString();
+  }
+
+  private static void addNodes(PrometheusRegistry registry, List<Fleet.Member> nodes) {
+    Gauge ready = gauge(registry, "node_ready", "Whether a node is up and has caught up.", "node");
+    Gauge free = gauge(registry, "node_disk_free_bytes", "Room on a node's disk.", "node");
+    Gauge size = gauge(registry, "node_disk_size_bytes", "The size of a node's disk.", "node");
+    Gauge end =
+        gauge(
+            registry,
+            "node_certificate_end_timestamp_seconds",
+            "When the first of the certificates that a node uses ends.",
+            "node");
+    Gauge member =
+        gauge(registry, "ledger_member_ready", "Whether a ledger member takes part.", "node");
+    for (Fleet.Member node : nodes) {
+      ready.labelValues(node.name()).set(node.ready() ? 1 : 0);
+      if (node.roles().contains("ledger")) {
+        member.labelValues(node.name()).set(node.votesInLedger() ? 1 : 0);
+      }
+      if (node.diskBytes() > 0) {
+        free.labelValues(node.name()).set((double) node.diskFreeBytes());
+        size.labelValues(node.name()).set((double) node.diskBytes());
+      }
+      if (node.certificateEndSecond() > 0) {
+        end.labelValues(node.name()).set((double) node.certificateEndSecond());
+      }
+    }
   }
 
   private static void addCluster(PrometheusRegistry registry, Readiness.Survey survey) {

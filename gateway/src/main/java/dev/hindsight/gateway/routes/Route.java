@@ -20,6 +20,7 @@ enum Route {
   QUERIES,
   TOKENS,
   STORES,
+  NODES,
   METRICS,
   HEALTH,
   READY,

@@ -3,37 +3,46 @@ package dev.hindsight.gateway.routes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Origins;
-import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.Policies;
+import dev.hindsight.gateway.audit.AuditLog;
+import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.learning.Learner;
-import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Applies the rules that all requests share, and passes each to its route. */
 public final class Router implements Consumer<Exchange> {
   private final Backend backend;
-  private final Origins origins;
+  private final Policies policies;
   private final Metrics metrics;
   private final Readiness readiness;
+  private final Probes probes;
+  private final AuditLog audit;
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
+  private final LongAdder dataRequests = new LongAdder();
 
   public Router(
       Backend backend,
       Learner learner,
-      Origins origins,
+      Policies policies,
       Readiness readiness,
+      Probes probes,
       Metrics metrics,
+      AuditLog audit,
       String graphBase) {
     this.backend = backend;
-    this.origins = origins;
+    this.policies = policies;
     this.metrics = metrics;
     this.readiness = readiness;
+    this.probes = probes;
+    this.audit = audit;
     sparql = new SparqlRoutes(learner);
     graphs = new GraphRoutes(graphBase);
     admin = new AdminRoutes(learner);
@@ -43,6 +52,9 @@ public final class Router implements Consumer<Exchange> {
   public void accept(Exchange exchange) {
     Route route = Route.of(exchange.path());
     try {
+      Policies.Rules rules = policies.forHeadOf(exchange);
+      rules.proxies().findClient(exchange);
+      Origins origins = rules.origins();
       origins.checkHost(exchange);
       if (route == Route.SPARQL && GraphRoutes.claims(exchange)) {
         route = Route.DATA;
@@ -50,7 +62,9 @@ public final class Router implements Consumer<Exchange> {
       if (route != Route.CONSOLE) {
         origins.checkOrigin(exchange);
       }
-      if (exchange.method().equals("OPTIONS")) {
+      // HAProxy's checks are OPTIONS requests too, but come from no page.
+      if (exchange.method().equals("OPTIONS")
+          && (route != Route.READY || exchange.header(HttpHeaderNames.ORIGIN) != null)) {
         Origins.preflight(exchange);
       } else {
         dispatch(route, exchange);
@@ -67,6 +81,7 @@ public final class Router implements Consumer<Exchange> {
       exchange.fail(failure);
     }
     metrics.record(route, exchange);
+    audit(route, exchange);
   }
 
   private void dispatch(Route route, Exchange exchange) {
@@ -76,8 +91,12 @@ public final class Router implements Consumer<Exchange> {
         exchange.allow("GET", "HEAD");
         exchange.response().json(200, Map.of("status", "alive"));
       }
-      case READY -> ready(exchange);
+      case READY -> {
+        exchange.allow("GET", "HEAD", "OPTIONS");
+        probes.ready(exchange);
+      }
       default -> {
+        dataRequests.increment();
         if (route.writes(exchange)) {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
@@ -100,29 +119,30 @@ public final class Router implements Consumer<Exchange> {
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> AdminRoutes.tokens(call);
       case STORES -> readiness.serveStores(call);
+      case NODES -> probes.nodes(call);
       case METRICS -> metrics.serve(call);
       case CONSOLE, HEALTH, READY -> throw new IllegalArgumentException(route + " needs no call");
     }
   }
 
-  /** Anyone may ask, but only a caller who may read every store is told what is wrong. */
-  private void ready(Exchange exchange) {
-    exchange.allow("GET", "HEAD");
-    Readiness.Survey survey = Fiber.await(readiness.survey());
-    String problem = survey.problem();
-    if (problem != null
-        && !(exchange.parameters().chooses("stores", "all", "any") && survey.servesAny())) {
-      throw new HindsightException(
-          ErrorCode.NOT_READY, readsEverything(exchange) ? problem : "not ready");
+  private void audit(Route route, Exchange exchange) {
+    ErrorCode failure = exchange.failure();
+    if (failure == ErrorCode.UNAUTHENTICATED || failure == ErrorCode.FORBIDDEN) {
+      audit.addRefusal(RequestEvents.of("refused", exchange));
+    } else if ((exchange.outcome() != null || route.administers(exchange))
+        && failure != ErrorCode.OVERLOADED) {
+      Map<String, Object> line =
+          RequestEvents.of((route == Route.SPARQL ? Route.UPDATE : route).label(), exchange);
+      if (exchange.caller() == null) {
+        audit.addRefusal(line);
+      } else {
+        audit.add(line);
+      }
     }
-    exchange.response().json(200, Map.of("status", "ready"));
   }
 
-  private boolean readsEverything(Exchange exchange) {
-    try (Call call = new Call(backend, exchange)) {
-      return call.lastKnownRights().read() == Rights.ALL;
-    } catch (HindsightException _) {
-      return false;
-    }
+  /** How many requests have come for data, which leaves out probes. */
+  public long dataRequests() {
+    return dataRequests.sum();
   }
 }

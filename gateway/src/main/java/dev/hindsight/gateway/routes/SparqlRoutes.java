@@ -166,10 +166,11 @@ record SparqlRoutes(Learner learner) {
       long last = LAST_LOGGED_NANOS.get();
       if (now - last > SLOW_NANOS / 20 && LAST_LOGGED_NANOS.compareAndSet(last, now)) {
         SLOW_LOG.info(
-            "{} ms, shape {}, client {}",
+            "{} ms, shape {}, client {}, caller {}",
             TimeUnit.NANOSECONDS.toMillis(nanos),
             call.shape(),
-            call.exchange().client().getHostAddress());
+            call.exchange().client().getHostAddress(),
+            call.caller().name());
       }
     }
   }

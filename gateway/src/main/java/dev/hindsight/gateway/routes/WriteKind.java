@@ -16,7 +16,7 @@ enum WriteKind {
   ADD_FILES("graph store default format name base skip-bad keep-labels delete"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
-  ADMINISTRATION("plan seconds");
+  ADMINISTRATION("plan seconds keep-made");
 
   private static final List<String> CONDITIONS =
       List.of("If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range");

@@ -13,6 +13,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.Secrets;
+import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
@@ -77,7 +78,7 @@ public final class Commits {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
     }
-    return Secrets.hash(call.identity() + " " + given).substring(0, 32)
+    return Secrets.hash(call.caller().identity() + " " + given).substring(0, 32)
         + " "
         + Secrets.hash(content.get()).substring(0, 16);
   }
@@ -161,6 +162,7 @@ public final class Commits {
                     Stream.concat(write.clearedGraphs().stream(), write.homes().keySet().stream()),
                     Stream.concat(write.deletes().stream(), write.inserts().stream())
                         .map(Quad::graph)));
+    RequestEvents.note(write, call.exchange());
     return decide(() -> call.backend().writer().write(allowed));
   }
 

@@ -10,7 +10,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.wire.Fiber;
@@ -86,12 +86,13 @@ final class Intake {
 
   /** Commits, in the request's fiber, and returns the version. */
   long commit() {
-    if (!call.identity().equals(Tokens.ANONYMOUS)) {
+    if (!call.caller().isAnonymous()) {
       // The token may have been revoked, or a new graph given a home, while the files came.
       call.renewCatalog();
     }
     if (bulk != null) {
       commits.authorize(rest, checkedGraphs::stream);
+      RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
       BulkLoad load = bulk;
       return commits.decide(() -> load.commit(commits.key(), call.deadline().remainingMillis()));
     }

@@ -8,7 +8,9 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.TestServer;
-import dev.hindsight.gateway.access.Tokens;
+import dev.hindsight.gateway.access.Callers;
+import dev.hindsight.gateway.access.Policies;
+import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
@@ -72,7 +74,7 @@ class CallTest {
             new HeadStart(new ResultCache(runner), false),
             _ -> predictedMicros,
             new Writer(networks.start("gateway"), ledger, scratch),
-            new Tokens(ledger, null),
+            new Callers(ledger, null, new Policies(ledger, Policy.NONE, true)),
             admission,
             new RunningCalls(),
             new Fetcher(new AllowedAddresses(List.of())),

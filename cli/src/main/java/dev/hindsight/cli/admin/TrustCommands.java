@@ -1,0 +1,66 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.cli.config.ClusterConfig;
+import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.config.Secrets;
+import dev.hindsight.cli.config.Settings;
+import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.deploy.Deployment;
+import dev.hindsight.cli.local.LocalCluster;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change whom gateways trust, and by which certificates they are trusted. */
+final class TrustCommands {
+  private TrustCommands() {}
+
+  @Command(
+      name = "set",
+      description = {
+        "Change settings. Origins, addresses, proxies and sign-on change at once on every gateway.",
+        "An option takes the place of its former values, and '' clears them."
+      })
+  static final class Set extends ChangeCommand {
+    @Mixin SettingsOptions options = new SettingsOptions();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      Settings former = cluster.config().settings();
+      Settings next = options.over(former);
+      changer.publish(next.policy());
+      cluster.reconfigure(cluster.config().withSettings(next));
+      System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
+      if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {
+        renew(cluster, cluster.config().namesWith(Role.GATEWAY));
+      } else if (options.needRestart(former)) {
+        System.out.println(
+            "Nodes read the other settings from " + ClusterConfig.FILE_NAME + " as they start.");
+      }
+    }
+  }
+
+  @Command(name = "renew", description = "Issue new keys and certificates for nodes.")
+  static final class Renew extends ChangeCommand {
+    @Parameters(paramLabel = "NAME", description = "Default: every node.")
+    List<String> names = List.of();
+
+    @Override
+    void change(Changer changer) throws IOException {
+      LocalCluster cluster = changer.cluster();
+      Usage.require(!cluster.isLocal(), "a local cluster has no certificates");
+      renew(cluster, names.isEmpty() ? cluster.names() : names);
+    }
+  }
+
+  private static void renew(LocalCluster cluster, List<String> names) throws IOException {
+    Deployment.renew(cluster.folder(), cluster.config(), names);
+    System.out.printf(
+        "Copy certificate.pem and key.pem from %s to each of %s.%n"
+            + "Clients see a gateway's within seconds, and other nodes after its next start.%n",
+        new Secrets(cluster.folder()).issuedTo("NAME").folder(), String.join(", ", names));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.hindsight.conformance;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.cli.Main;
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.local.Operator;
+import dev.hindsight.cli.local.Patience;
+import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.core.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/** Nodes of a deployment in {@code out}, each run on its own copy of its files. */
+final class Machines implements AutoCloseable {
+  private final Path folder;
+  private final Path out;
+  private final Map<String, Process> nodes = new ConcurrentHashMap<>();
+
+  Machines(Path folder, Path out) {
+    this.folder = folder;
+    this.out = out;
+  }
+
+  Process process(String name) {
+    return nodes.get(name);
+  }
+
+  void startOnItsOwnFiles(String name) throws IOException {
+    Path machine = Files.createDirectory(folder.resolve(name));
+    for (Path file : Folders.list(out.resolve("nodes").resolve(name))) {
+      Files.copy(file, machine.resolve(file.getFileName()));
+    }
+    Files.copy(out.resolve("cluster.json"), machine.resolve("cluster.json"));
+    start(name);
+  }
+
+  void start(String name) throws IOException {
+    Path machine = folder.resolve(name);
+    nodes.put(
+        name,
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+                "-Xmx1g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--config=" + machine.resolve("cluster.json"),
+                "--name=" + name,
+                "--data=" + machine.resolve("data"),
+                "--loops=1")
+            .redirectErrorStream(true)
+            .redirectOutput(machine.resolve("log").toFile())
+            .start());
+  }
+
+  void awaitReady() throws IOException {
+    await(report -> report.state().isReady());
+  }
+
+  void await(Predicate<NodeReport> wanted) throws IOException {
+    LocalCluster cluster = LocalCluster.open(out);
+    try (Operator operator = cluster.connect()) {
+      assertTrue(
+          Patience.await(
+              Duration.ofMinutes(3),
+              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)));
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(node -> node.destroyForcibly().onExit().join());
+  }
+}

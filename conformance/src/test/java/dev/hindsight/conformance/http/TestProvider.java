@@ -1,0 +1,81 @@
+package dev.hindsight.conformance.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+
+/** The two documents of an OpenID Connect provider, and tokens with any claims. */
+final class TestProvider implements AutoCloseable {
+  static final String AUDIENCE = "urn:hindsight";
+
+  private final HttpServer server;
+  private volatile ECKey key = newKey();
+
+  TestProvider() throws IOException, JOSEException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+    server.start();
+  }
+
+  private static ECKey newKey() throws JOSEException {
+    return new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    String body =
+        exchange.getRequestURI().getPath().equals("/keys")
+            ? new JWKSet(key).toString()
+            : "{\"issuer\": \"%s\", \"jwks_uri\": \"%<s/keys\"}".formatted(issuer());
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.close();
+  }
+
+  String issuer() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void rotateKey() throws JOSEException {
+    key = newKey();
+  }
+
+  JWTClaimsSet.Builder claims(String user, String... groups) {
+    return new JWTClaimsSet.Builder()
+        .issuer(issuer())
+        .audience(AUDIENCE)
+        .subject("id-of-" + user)
+        .claim("preferred_username", user)
+        .claim("groups", List.of(groups))
+        .expirationTime(Date.from(Instant.now().plusSeconds(3600)));
+  }
+
+  String sign(JWTClaimsSet.Builder claims) throws JOSEException {
+    JWSHeader header = new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build();
+    SignedJWT token = new SignedJWT(header, claims.build());
+    token.sign(new ECDSASigner(key));
+    return token.serialize();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.hindsight.gateway.access;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who sent a request.
+ *
+ * @param identity tells callers apart: the hash of our own token, or a provider and its subject
+ * @param name for people
+ * @param user what a provider says of the caller, if that is how it signed in
+ */
+public record Caller(String identity, String name, Provider.@Nullable User user) {
+  /** Has no token, and on an open gateway may do everything. */
+  static final Caller ANONYMOUS = new Caller("", "anonymous", null);
+
+  public boolean isAnonymous() {
+    return identity.isEmpty();
+  }
+
+  /** No other token can have its name. */
+  public boolean isRoot() {
+    return user == null && name.equals(Grant.ROOT.name());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.hindsight.gateway.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.ledger.LedgerClient;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Base64;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out who sent a request, and what they may do. */
+public final class Callers {
+  private static final Rights EVERYTHING = Grant.ROOT.rights(Layout.EMPTY);
+
+  private final LedgerClient ledger;
+  private final Tokens tokens;
+  private final Policies policies;
+  private final Users users = new Users();
+  private final @Nullable String rootHash;
+
+  /** With no root token, callers without a token may do everything. */
+  public Callers(LedgerClient ledger, @Nullable String rootHash, Policies policies) {
+    this.ledger = ledger;
+    this.rootHash = rootHash;
+    this.policies = policies;
+    tokens = new Tokens(ledger, rootHash);
+  }
+
+  public Tokens tokens() {
+    return tokens;
+  }
+
+  /**
+   * Refuses a request without a good token. A token's end counts at this moment only, so a long
+   * load outlives it.
+   *
+   * @param snapshot is asked only if this gateway does not know the token yet
+   */
+  public Caller recognise(Exchange exchange, Supplier<Catalog> snapshot) {
+    String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
+    if (header == null && rootHash != null) {
+      throw unauthenticated("send a token, as 'Authorization: Bearer TOKEN'");
+    }
+    Caller caller =
+        header == null ? Caller.ANONYMOUS : holderOf(secretIn(header), exchange, snapshot);
+    exchange.signedInAs(caller.name());
+    return caller;
+  }
+
+  private static String secretIn(String header) {
+    String value = header.substring(header.indexOf(' ') + 1).strip();
+    if (!header.regionMatches(true, 0, "Basic ", 0, "Basic ".length())) {
+      return value;
+    }
+    try {
+      String pair = new String(Base64.getDecoder().decode(value), UTF_8);
+      return pair.substring(pair.indexOf(':') + 1);
+    } catch (IllegalArgumentException _) {
+      throw unauthenticated("the Basic credentials are not Base64");
+    }
+  }
+
+  private Caller holderOf(String secret, Exchange exchange, Supplier<Catalog> snapshot) {
+    String hash = Secrets.hash(secret);
+    if (hash.equals(rootHash)) {
+      return new Caller(hash, EVERYTHING.name(), null);
+    }
+    if (secret.indexOf('.') >= 0) {
+      Caller known = users.recall(hash, policies.latest().policy().signOn());
+      return known != null ? known : users.verify(secret, hash, signOnAt(snapshot.get()), exchange);
+    }
+    Catalog latest = ledger.latest();
+    Token token = latest == null ? null : tokens.find(hash, latest);
+    if (token == null) {
+      token = tokens.require(hash, snapshot.get());
+    }
+    if (token.hasExpired()) {
+      exchange.signedInAs(token.name());
+      throw unauthenticated("the token expired at " + token.end());
+    }
+    return new Caller(hash, token.name(), null);
+  }
+
+  private SignOn signOnAt(Catalog catalog) {
+    SignOn signOn = policies.at(catalog).policy().signOn();
+    if (signOn == null) {
+      throw unauthenticated("the token is not known, and the cluster has no sign-on");
+    }
+    return signOn;
+  }
+
+  /** The caller's rights at a snapshot, which an anonymous caller does not need. */
+  public Rights rights(Caller caller, Supplier<Catalog> snapshot) {
+    if (caller.isAnonymous()) {
+      return EVERYTHING;
+    }
+    Catalog catalog = snapshot.get();
+    Provider.User user = caller.user();
+    if (user != null) {
+      SignOn signOn = signOnAt(catalog);
+      if (!signOn.checksAs(user.signOn())) {
+        throw unauthenticated("the cluster's sign-on has changed");
+      }
+      return signOn.rights(user.name(), user.groups(), catalog.layout());
+    }
+    if (caller.isRoot()) {
+      tokens.checkRoot(catalog);
+      return EVERYTHING;
+    }
+    return tokens.require(caller.identity(), catalog).grant().rights(catalog.layout());
+  }
+
+  /** For monitoring while the ledger is down. */
+  public Rights lastKnownRights(Caller caller) {
+    Catalog latest = ledger.latest();
+    // Only the root token and no token are recognised before the first snapshot.
+    return latest == null && (caller.isAnonymous() || caller.isRoot())
+        ? EVERYTHING
+        : rights(caller, () -> requireNonNull(latest));
+  }
+
+  static HindsightException unauthenticated(String problem) {
+    return new HindsightException(ErrorCode.UNAUTHENTICATED, problem);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.hindsight.gateway.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.outbound.AllowedAddresses;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom gateways trust. They start with their configuration's, and follow the ledger's once it has
+ * one.
+ *
+ * @param allowedOrigins other sites whose pages may call, such as {@code https://lab.example}
+ * @param allowedAddresses URL prefixes that SERVICE, LOAD and JSON-LD contexts may open
+ * @param trustedProxies addresses and networks whose {@code X-Forwarded-For} is believed
+ */
+public record Policy(
+    List<String> allowedOrigins,
+    List<String> allowedAddresses,
+    List<String> trustedProxies,
+    @Nullable SignOn signOn) {
+  public static final Policy NONE = new Policy(List.of(), List.of(), List.of(), null);
+
+  private static final String KEY = "policy/v1";
+
+  /** Refuses what a gateway could not follow. */
+  public Policy {
+    var _ = new AllowedAddresses(allowedAddresses);
+    var _ = new Proxies(trustedProxies);
+  }
+
+  public Change.Setting asSetting() {
+    return new Change.Setting(KEY, new String(Json.write(this), UTF_8));
+  }
+
+  /** The value of the catalog's setting, if it has one. */
+  public static @Nullable String textIn(Catalog catalog) {
+    return catalog.settings().get(KEY);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.hindsight.gateway.audit;
+
+import dev.hindsight.gateway.http.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes events as lines of JSON, on a thread of its own. It says how many it had to leave out. */
+public final class AuditLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final long FILE_BYTES = 64 << 20;
+  private static final int KEPT_FILES = 15;
+  private static final int MAX_WAITING = 65_536;
+  private static final Duration PAUSE = Duration.ofMillis(20);
+  private static final Duration LAST_WORDS = Duration.ofSeconds(2);
+
+  /** Anyone can be refused, and must not be able to push the other lines out of the files. */
+  static final int REFUSALS_PER_MINUTE = 600;
+
+  private record Event(long millis, Map<String, ?> fields) {}
+
+  private final AuditFile file;
+  private final BlockingQueue<Event> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
+  private final AtomicInteger refusals = new AtomicInteger();
+  private final AtomicLong lost = new AtomicLong();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread thread = Thread.ofPlatform().name("audit").daemon().unstarted(this::run);
+  private long reportedLost;
+
+  public AuditLog(Path path) {
+    this(new AuditFile(path, FILE_BYTES, KEPT_FILES));
+  }
+
+  AuditLog(AuditFile file) {
+    this.file = file;
+    thread.start();
+  }
+
+  public void add(Map<String, ?> fields) {
+    if (!waiting.offer(new Event(System.currentTimeMillis(), fields))) {
+      lost.incrementAndGet();
+    }
+  }
+
+  /** Past a rate, refusals are only counted. */
+  public void addRefusal(Map<String, ?> fields) {
+    if (refusals.incrementAndGet() <= REFUSALS_PER_MINUTE) {
+      add(fields);
+    }
+  }
+
+  /** The events that the disk did not take. */
+  public long lost() {
+    return lost.get();
+  }
+
+  private void run() {
+    try {
+      long minuteStart = System.nanoTime();
+      do {
+        if (System.nanoTime() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
+          minuteStart = System.nanoTime();
+          countRefusals();
+        }
+        write();
+      } while (!closed.await(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+      countRefusals();
+      write();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void countRefusals() {
+    int unlisted = refusals.getAndSet(0) - REFUSALS_PER_MINUTE;
+    if (unlisted > 0) {
+      add(Json.object("event", "more-refusals", "count", unlisted));
+    }
+  }
+
+  private void write() {
+    List<Event> events = new ArrayList<>();
+    int count = waiting.drainTo(events);
+    if (count == 0) {
+      return;
+    }
+    long lostNow = lost.get();
+    if (lostNow > reportedLost) {
+      events.addFirst(
+          new Event(
+              events.getFirst().millis(),
+              Json.object("event", "lost-lines", "count", lostNow - reportedLost)));
+    }
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    for (Event event : events) {
+      Map<String, Object> line =
+          Json.object("time", Instant.ofEpochMilli(event.millis()).toString());
+      line.putAll(event.fields());
+      lines.writeBytes(Json.write(line));
+      lines.write('\n');
+    }
+    try {
+      file.append(lines.toByteArray());
+      reportedLost = lostNow;
+    } catch (IOException failure) {
+      if (lost.getAndAdd(count) == reportedLost) {
+        LOG.warn("Cannot write {}: {}", file.path(), failure.toString());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    try {
+      thread.join(LAST_WORDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

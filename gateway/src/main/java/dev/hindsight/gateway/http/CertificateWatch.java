@@ -1,0 +1,57 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.HindsightException;
+import io.netty.handler.ssl.SslContext;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the files of a gateway's certificate. Files that cannot be used change nothing. */
+public final class CertificateWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(CertificateWatch.class);
+
+  private final Supplier<HttpsFiles> files;
+  private List<Object> seen;
+  private volatile HttpsFiles.Loaded loaded;
+
+  public CertificateWatch(Supplier<HttpsFiles> files) {
+    this.files = files;
+    HttpsFiles first = files.get();
+    seen = stamp(first);
+    loaded = first.load();
+  }
+
+  private static List<Object> stamp(HttpsFiles files) {
+    return List.of(
+        files, files.certificate().toFile().lastModified(), files.key().toFile().lastModified());
+  }
+
+  public SslContext context() {
+    return loaded.context();
+  }
+
+  public Instant end() {
+    return loaded.end();
+  }
+
+  /** A new context, if the files have changed. It blocks. */
+  public Optional<SslContext> renewal() {
+    HttpsFiles now = files.get();
+    List<Object> stamp = stamp(now);
+    if (stamp.equals(seen)) {
+      return Optional.empty();
+    }
+    seen = stamp;
+    try {
+      loaded = now.load();
+      LOG.info("Serving {}, which ends at {}", now.certificate(), loaded.end());
+      return Optional.of(loaded.context());
+    } catch (HindsightException unusable) {
+      LOG.warn("Keeping the former certificate: {}", unusable.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+
+/** PEM files for HTTPS: a certificate chain and its key. */
+public record HttpsFiles(Path certificate, Path key) {
+  /** What the files held, ready for use. */
+  public record Loaded(SslContext context, Instant end) {}
+
+  public Loaded load() {
+    try {
+      byte[] chain = Files.readAllBytes(certificate);
+      byte[] secret = Files.readAllBytes(key);
+      X509Certificate own =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(chain));
+      SslContext context =
+          SslContextBuilder.forServer(
+                  new ByteArrayInputStream(chain), new ByteArrayInputStream(secret))
+              .build();
+      shakeHands(context, own);
+      return new Loaded(context, own.getNotAfter().toInstant());
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException unusable) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "cannot use %s with the key %s: %s".formatted(certificate, key, unusable.getMessage()));
+    }
+  }
+
+  /** Nothing else notices a key that is not the certificate's, as in the middle of a renewal. */
+  private static void shakeHands(SslContext context, X509Certificate own) throws IOException {
+    SslContext trusting =
+        SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm(null)
+            .trustManager(own)
+            .build();
+    EmbeddedChannel server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel client = new EmbeddedChannel(trusting.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.<ByteBuf>readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.<ByteBuf>readOutbound());
+        }
+      }
+    } catch (DecoderException refused) {
+      throw new IOException("they do not match", refused);
+    } finally {
+      List.of(server, client).forEach(end -> end.close());
+      List.of(server, client).forEach(EmbeddedChannel::releaseOutbound);
+    }
+  }
+}

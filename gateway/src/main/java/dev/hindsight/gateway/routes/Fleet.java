@@ -1,0 +1,30 @@
+package dev.hindsight.gateway.routes;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's nodes, which only the program around a gateway knows. */
+public interface Fleet {
+  /**
+   * What a node says of itself. The numbers are 0 if it does not answer.
+   *
+   * @param ready false if it is down, or has not caught up
+   * @param votesInLedger whether it is a ledger member that has caught up, whatever its other roles
+   *     wait for
+   * @param certificateEndSecond since 1970, or 0 if it has no certificate
+   */
+  record Member(
+      String name,
+      List<String> roles,
+      boolean ready,
+      boolean votesInLedger,
+      long diskFreeBytes,
+      long diskBytes,
+      long certificateEndSecond) {}
+
+  /** Asks the nodes that this gateway depends on, and its own. It does not fail. */
+  CompletableFuture<List<Member>> ask();
+
+  /** The base addresses of all gateways. */
+  List<String> gateways();
+}

@@ -1,0 +1,121 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.wire.Fiber;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Tells balancers and operators whether this gateway is worth asking, and which nodes are down. */
+public final class Probes {
+  /** A balancer that has asked within this time is taken to ask again. */
+  private static final Duration WATCHED = Duration.ofSeconds(15);
+
+  /** HAProxy's usual three checks, two seconds apart, fit. */
+  private static final Duration MOST_NOTICE = Duration.ofSeconds(10);
+
+  private static final Duration QUIET = Duration.ofMillis(1500);
+
+  private final Backend backend;
+  private final Readiness readiness;
+  private final Fleet fleet;
+  private CompletableFuture<List<Fleet.Member>> round =
+      CompletableFuture.completedFuture(List.of());
+  private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
+  private volatile boolean leaving;
+
+  public Probes(Backend backend, Readiness readiness, Fleet fleet) {
+    this.backend = backend;
+    this.readiness = readiness;
+    this.fleet = fleet;
+  }
+
+  /**
+   * Fails readiness from now on. If anyone watches that, it waits until requests stop coming.
+   *
+   * @param requests counts those that are not probes
+   */
+  public void giveNotice(LongSupplier requests) {
+    leaving = true;
+    long start = System.nanoTime();
+    if (start - askedNanos < WATCHED.toNanos()) {
+      long before;
+      do {
+        before = requests.getAsLong();
+        Fiber.sleepNanos(QUIET.toNanos());
+      } while (requests.getAsLong() != before && System.nanoTime() - start < MOST_NOTICE.toNanos());
+    }
+  }
+
+  /** Callers share a round that is under way. */
+  synchronized CompletableFuture<List<Fleet.Member>> members() {
+    if (round.isDone()) {
+      round = fleet.ask();
+    }
+    return round;
+  }
+
+  /** Anyone may ask, but only a caller who may read every store is told what is wrong. */
+  void ready(Exchange exchange) {
+    askedNanos = System.nanoTime();
+    if (leaving) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
+    }
+    boolean any = exchange.parameters().chooses("stores", "all", "any");
+    CompletableFuture<List<Fleet.Member>> members =
+        any ? CompletableFuture.completedFuture(List.of()) : members();
+    Readiness.Survey survey = Fiber.await(readiness.survey());
+    List<String> down =
+        Fiber.await(members).stream()
+            .filter(node -> !node.ready())
+            .map(Fleet.Member::name)
+            .toList();
+    String problem = survey.problem();
+    if (problem != null && !(any && survey.servesAny())) {
+      String detail = problem + (down.isEmpty() ? "" : "; not ready: " + String.join(", ", down));
+      throw new HindsightException(
+          ErrorCode.NOT_READY, readsEverything(exchange, survey) ? detail : "not ready");
+    }
+    Map<String, Object> answer = Json.object("status", "ready");
+    if (!down.isEmpty()) {
+      answer.put("degraded", true);
+      if (readsEverything(exchange, survey)) {
+        answer.put("down", down);
+      }
+    }
+    exchange.response().json(200, answer);
+  }
+
+  private boolean readsEverything(Exchange exchange, Readiness.Survey survey) {
+    try (Call call = new Call(backend, exchange)) {
+      return rightsDuring(survey, call).read() == Rights.ALL;
+    } catch (HindsightException _) {
+      return false;
+    }
+  }
+
+  /** Monitoring must go on while the ledger is down, so the last known rights count then. */
+  static Rights rightsDuring(Readiness.Survey survey, Call call) {
+    return survey.catalog() != null
+        ? call.rights()
+        : call.backend().callers().lastKnownRights(call.caller());
+  }
+
+  /** Nodes are often named after their stores, so not everyone may see them. */
+  void nodes(Call call) {
+    Route.segments(call.exchange(), 0);
+    call.exchange().allow("GET", "HEAD");
+    CompletableFuture<List<Fleet.Member>> members = members();
+    boolean all = rightsDuring(Fiber.await(readiness.survey()), call).read() == Rights.ALL;
+    List<Fleet.Member> nodes = all ? Fiber.await(members) : List.of();
+    call.exchange().response().json(200, Json.object("gateways", fleet.gateways(), "nodes", nodes));
+  }
+}

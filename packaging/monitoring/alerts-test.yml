@@ -1,0 +1,21 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'hindsight_ledger_member_ready{job="hindsight", instance="g1", node="db1"}', values: 1x30 }
+      - { series: 'hindsight_ledger_member_ready{job="hindsight", instance="g1", node="db2"}', values: 1x5 0x25 }
+      - { series: 'hindsight_node_disk_size_bytes{job="hindsight", instance="g1", node="db1"}', values: 1000x30 }
+      - { series: 'hindsight_node_disk_free_bytes{job="hindsight", instance="g1", node="db1"}', values: 900-10x30 }
+      - { series: 'hindsight_node_disk_size_bytes{job="hindsight", instance="g1", node="db2"}', values: 1000x30 }
+      - { series: 'hindsight_node_disk_free_bytes{job="hindsight", instance="g1", node="db2"}', values: 500x30 }
+      - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db1"}', values: 86400x30 }
+      - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db2"}', values: 8640000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="HindsightLedgerMemberMissing", node="db2"}', value: 1 }
+          - { labels: '{alertname="HindsightDiskFilling", node="db1"}', value: 1 }
+          - { labels: '{alertname="HindsightCertificateEnding", node="db1"}', value: 1 }
