@@ -4,7 +4,9 @@ import dev.hindsight.faults.check.Verdict;
 import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RunClock;
+import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.inject.Fault;
 import dev.hindsight.faults.inject.Nemesis;
 import dev.hindsight.faults.load.Backups;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,7 +71,7 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--clients",
       split = ",",
       paramLabel = "KIND",
-      description = "Further clients to run and check: graphs, tokens, cancels.")
+      description = "Further clients to run and check: graphs, tokens, rights, cancels.")
   private @Nullable List<Client> clients;
 
   @Option(names = "--out", description = "A new folder for the cluster, report and timeline.")
@@ -82,6 +85,27 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(names = "--replicas", description = "For each shard.")
   private int replicas = 3;
+
+  @Option(names = "--gateways", description = "At most 8.")
+  private int gatewayCount = 2;
+
+  @Option(names = "--copy-memory", paramLabel = "SIZE", description = "As for cluster up.")
+  private @Nullable String copyMemory;
+
+  @Option(names = "--no-copy", paramLabel = "STORE", description = "As for cluster up.")
+  private @Nullable List<String> uncopied;
+
+  @Option(
+      names = "--served",
+      split = ",",
+      paramLabel = "ROUTE",
+      description =
+          "Fail unless answers come by each of these: cache, copy, forwarded, mixed, stores."
+              + " By default stores, and copy too unless --copy-memory or --url is given.")
+  private @Nullable List<Route> routes;
+
+  @Option(names = "--rebuilds", description = "Fail unless so many serving copies are replaced.")
+  private int rebuilds = 0;
 
   @Option(names = "--relays", description = "Nodes that read the ledger for gateways.")
   private int relays = 0;
@@ -129,6 +153,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     require(reads > 0 && writes > 0, "--reads and --writes must be at least 1");
+    require(gatewayCount > 0 && gatewayCount < RESTORED_PORT, "--gateways must be from 1 to 8");
     require(urls == null || faults == null, "with --url, the faults are yours to inject");
     require(
         urls == null || urls.stream().allMatch(url -> url.toString().matches("https?://.+")),
@@ -151,6 +176,18 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     cluster.deleteData();
     return 0;
+  }
+
+  private Setting setting() {
+    Set<Route> usual =
+        copyMemory == null && urls == null
+            ? Set.of(Route.COPY, Route.STORES)
+            : Set.of(Route.STORES);
+    return new Setting(
+        stores,
+        uncopied == null ? Set.of() : Set.copyOf(uncopied),
+        routes == null ? usual : Set.copyOf(routes),
+        rebuilds);
   }
 
   private List<Fault> kinds() {
@@ -181,13 +218,17 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--stores=" + String.join(",", stores),
                 "--shards=" + shards,
                 "--replicas=" + replicas,
+                "--gateways=" + gatewayCount,
                 "--relays=" + relays,
                 "--cells=" + cells,
                 "--port=" + port,
                 "--node-port=" + (port + 10),
                 "--loops=gateway=2",
                 "--loops=replica=1"));
-
+    if (copyMemory != null) {
+      options.add("--copy-memory=" + copyMemory);
+    }
+    setting().uncopied().forEach(store -> options.add("--no-copy=" + store));
     if (javaOptions != null) {
       javaOptions.forEach(option -> options.add("--java-options=" + option));
     }
@@ -215,7 +256,7 @@ public final class FaultsCommand implements Callable<Integer> {
     String token =
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
-        Workload workload = new Workload(gateways, stores, clock, seed)) {
+        Workload workload = new Workload(gateways, setting(), clock, seed)) {
       workload.start(reads, writes, clients == null ? List.of() : clients);
       System.out.println("The load has begun.");
       if (cluster == null) {

@@ -18,7 +18,11 @@ public enum Promise {
   TOKEN_KEPT("a token works on every gateway from when it is made until it is revoked"),
   REVOKED("a revoked token never works again"),
   CANCELLED("I11: a query that is cancelled, or loses its client, stops"),
-  PLANS("P4: settled plans are no slower than the baseline");
+  PLANS("P4: settled plans are no slower than the baseline, on copies or on the stores"),
+  RIGHTS("I13: to a token for some stores, every answer is exactly that of those stores"),
+  ROUTED("no copy answers with copies=off or for a store that may not be copied"),
+  COPIES_USED("I14 I15: once conditions have settled, every gateway answers from copies"),
+  EXERCISED("the run met each route, and the rebuilds of copies, that it was meant to test");
 
   private final String statement;
 

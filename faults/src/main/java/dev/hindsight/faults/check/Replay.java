@@ -11,6 +11,7 @@ import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Effects;
+import dev.hindsight.faults.model.Homes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class Replay {
   }
 
   private final Verdict verdict;
+  private final Homes homes;
   private final List<Observation> observations = new ArrayList<>();
   private final PriorityQueue<Doubt> acknowledged =
       new PriorityQueue<>(Comparator.comparingLong(write -> write.earliest));
@@ -53,13 +55,14 @@ final class Replay {
 
   Replay(History history, Receipts receipts, Horizon horizon, Verdict verdict) {
     this.verdict = verdict;
+    homes = new Homes(history.setting().firstStores());
     history.writes().forEach(write -> add(write, receipts, horizon));
     for (Read read : history.reads()) {
       Exchange query = read.exchange();
       if (query.succeeded() && canJudge(read.view(), receipts)) {
-        Supplier<String> source = () -> read.mode() + " query [" + query.describe() + "]";
+        Promise promise = read.view().hidden() == 0 ? Promise.EXACT : Promise.RIGHTS;
         observations.add(
-            new Observation(Promise.EXACT, query.version(), read.view(), read.answer(), source));
+            new Observation(promise, query.version(), read.view(), read.answer(), read::describe));
       }
     }
     for (Backup backup : history.backups()) {
@@ -83,7 +86,7 @@ final class Replay {
     List<Long> seen = receipts.seenBy(write);
     if (write.acknowledgement().isPresent()) {
       long version = write.acknowledgement().orElseThrow().version();
-      acknowledged.add(new Doubt(write, Effects.of(write.change(), seen), version));
+      acknowledged.add(new Doubt(write, Effects.of(write.change(), seen, homes), version));
       List<Integer> cells = Effects.cellsRead(write.change());
       for (int index = 0; index < Math.min(cells.size(), seen.size()); index++) {
         View cell = new View(Shape.CELL, cells.get(index));
@@ -93,7 +96,7 @@ final class Replay {
       }
     } else if (write.firstChance().isPresent() && !receipts.ruleOut(write)) {
       long earliest = horizon.before(write.firstChance().orElseThrow().start()) + 1;
-      Doubt doubt = new Doubt(write, Effects.of(write.change(), seen), earliest);
+      Doubt doubt = new Doubt(write, Effects.of(write.change(), seen, homes), earliest);
       doubt.effects.keySet().forEach(view -> doubtsAbout(view).add(doubt));
     }
   }

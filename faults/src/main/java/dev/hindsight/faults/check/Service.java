@@ -71,11 +71,14 @@ record Service(History history, Verdict verdict) {
 
   private void check(Read read) {
     Exchange query = read.exchange();
+    if (query.status() == 401 && read.view().hidden() != 0 && followsRebuild(query)) {
+      return;
+    }
     check(query, true, read.view().deadlineSeconds());
     if (!metHealthyGateway(query)) {
       return;
     }
-    Supplier<String> evidence = evidence(read.view().describe(), query);
+    Supplier<String> evidence = evidence(read.view().describe() + " " + read.mode(), query);
     if (query.overloaded()) {
       verdict.expect(Promise.QUICK, query.micros() <= LATEST_REFUSAL_MICROS, evidence);
     }
@@ -118,9 +121,7 @@ record Service(History history, Verdict verdict) {
       return;
     }
     boolean isQuery = request.verb() == TokenRequest.Verb.QUERY;
-    // A change of tokens that fails need not name an outcome, and is then in doubt.
-    boolean needsNoOutcome = isQuery || (!request.presentsToken() && exchange.outcome().isEmpty());
-    check(exchange, needsNoOutcome, Exchange.DEADLINE_SECONDS);
+    check(exchange, isQuery, Exchange.DEADLINE_SECONDS);
     if (metHealthyGateway(exchange) && mustBeServed(exchange, history.stores())) {
       verdict.expect(
           isQuery ? Promise.AVAILABLE : Promise.WRITABLE,
@@ -139,6 +140,12 @@ record Service(History history, Verdict verdict) {
           told && !cancellation.stillListed(),
           evidence(cancellation.toString(), listing));
     }
+  }
+
+  /** A rebuild of the ledger ends every token. */
+  private boolean followsRebuild(Exchange exchange) {
+    return history.episodes().stream()
+        .anyMatch(episode -> episode.rebuildsLedger() && episode.start() <= exchange.end());
   }
 
   private List<Episode> during(Exchange exchange) {

@@ -32,10 +32,15 @@ public final class Decay {
   private volatile boolean stopped;
 
   public Decay(Cluster cluster, String node, SplittableRandom random) {
+    this(cluster, node, cluster.files(node), random);
+  }
+
+  /** For the files in one of the node's folders. */
+  public Decay(Cluster cluster, String node, NodeFolder files, SplittableRandom random) {
     this.cluster = cluster;
     this.node = node;
     this.random = random;
-    folder = cluster.files(node).path();
+    folder = files.path();
   }
 
   /** Goes on until {@link #stop}, and gives the number of hits on each kind of file. */

@@ -19,6 +19,11 @@ import java.util.stream.Stream;
 public record NodeFolder(Path path) {
   private static final int MAX_SCANNED_BYTES = 8 << 20;
 
+  /** Where a gateway keeps its serving copy. */
+  public NodeFolder servingCopies() throws IOException {
+    return new NodeFolder(Files.createDirectories(path.resolve("gateway").resolve("copies")));
+  }
+
   /** Deletes everything in it. */
   public void empty() throws IOException, InterruptedException {
     Programs.run("find", path, "-mindepth", "1", "-delete");

@@ -72,8 +72,8 @@ public sealed interface Change {
    */
   record Retag(int gaining, int losing) implements Change {}
 
-  /** Puts a pair into a set in the first store, and gives it its number in the second. */
-  record Pair(int set, long number) implements Change {}
+  /** Adds one long text and removes another, unless its number is 0. */
+  record Ballast(long added, long removed) implements Change {}
 
   /** Adds one to a counter. */
   record Increment(int counter) implements Change {}

@@ -4,16 +4,43 @@ package dev.hindsight.faults.history;
  * A query and its answer.
  *
  * @param planSource the response's {@code Hindsight-Plan-Source}, or empty
+ * @param served its {@code Hindsight-Served}, or empty
  */
-public record Read(View view, Mode mode, Exchange exchange, String planSource, Digest answer) {
-  /** How the query asked to be planned. */
+public record Read(
+    View view, Mode mode, Exchange exchange, String planSource, String served, Digest answer) {
+  /** What the query asked to do without. */
   public enum Mode {
-    DEFAULT,
-    UNCACHED,
-    BASELINE
+    DEFAULT(""),
+    UNCACHED("cache=off&"),
+    BASELINE("cache=off&planner=baseline&"),
+    STORES("cache=off&copies=off&"),
+    STORES_BASELINE("cache=off&copies=off&planner=baseline&");
+
+    private final String parameters;
+
+    Mode(String parameters) {
+      this.parameters = parameters;
+    }
+
+    public String parameters() {
+      return parameters;
+    }
+
+    public boolean mayUseCopies() {
+      return this != STORES && this != STORES_BASELINE;
+    }
   }
 
   public boolean learned() {
     return planSource.equals("learned");
+  }
+
+  public boolean isServed(Route route) {
+    return served.equals(route.label());
+  }
+
+  public String describe() {
+    return "%s %s query, served: %s [%s]"
+        .formatted(view.describe(), mode, served, exchange.describe());
   }
 }

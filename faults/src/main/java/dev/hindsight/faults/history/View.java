@@ -1,7 +1,15 @@
 package dev.hindsight.faults.history;
 
-/** One query: a shape, and the number of the topic, source, entry or cell that it asks about. */
-public record View(Shape shape, long key) {
+/**
+ * One query: a shape, and the number of the topic, source, entry or cell that it asks about.
+ *
+ * @param hidden the mask of the first stores that its token may not read
+ */
+public record View(Shape shape, long key, int hidden) {
+  public View(Shape shape, long key) {
+    this(shape, key, 0);
+  }
+
   /** The recurring queries. */
   public enum Shape {
     /** A topic's entries with their sources' labels: a join over three stores. */
@@ -12,8 +20,14 @@ public record View(Shape shape, long key) {
     COUNT,
     /** The same with EXISTS. */
     COUNT_EXISTS,
-    /** The pairs of a set, each of which has one half in each of the first two stores. */
-    PAIRS,
+    /** The number of a topic's entries that cite nothing, which is 0 if all can be read. */
+    UNCITED,
+    /** The graph of each of one entry's quads. */
+    HOMES,
+    /** What a path of any length reaches from one entry. */
+    REACH,
+    /** The length of each text that is written only to fill the commit feed. */
+    BALLAST,
     /** Every triple of one entry. */
     ENTRY,
     /** Every note: megabytes, streamed. */
@@ -40,6 +54,7 @@ public record View(Shape shape, long key) {
 
   public static final View SCAN = new View(Shape.SCAN, 0);
   public static final View ROLL = new View(Shape.ROLL, 0);
+  public static final View BALLAST = new View(Shape.BALLAST, 0);
   public static final View BALANCES = new View(Shape.BALANCES, 0);
 
   /**
@@ -50,6 +65,6 @@ public record View(Shape shape, long key) {
   }
 
   public String describe() {
-    return shape + " " + key;
+    return shape + " " + key + (hidden == 0 ? "" : " without the stores of mask " + hidden);
   }
 }

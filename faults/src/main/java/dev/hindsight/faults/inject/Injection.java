@@ -152,7 +152,8 @@ final class Injection {
       case REBALANCE -> nodes().rebalance();
       case DECAY -> files().decay();
       case MID_ANSWER -> files().loseCopyAmidAnswers();
-      case MIRRORED_JOIN -> new MirroredJoin(operator(), workload, status, random).run();
+      case MISS_FEED -> servingCopies().missFeed();
+      case SPOIL_COPY -> servingCopies().spoil();
       case RELOAD -> {
         log.accept(fault.label());
         workload.transfers().reload(random);
@@ -183,6 +184,10 @@ final class Injection {
 
   private LedgerLosses ledger() {
     return new LedgerLosses(operator(), workload, status, random);
+  }
+
+  private ServingCopyFaults servingCopies() {
+    return new ServingCopyFaults(operator(), workload, status, random);
   }
 
   private NodeChanges nodes() {

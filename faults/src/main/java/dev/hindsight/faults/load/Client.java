@@ -4,5 +4,6 @@ package dev.hindsight.faults.load;
 public enum Client {
   GRAPHS,
   TOKENS,
+  RIGHTS,
   CANCELS
 }

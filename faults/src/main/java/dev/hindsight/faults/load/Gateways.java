@@ -58,15 +58,19 @@ public final class Gateways implements AutoCloseable {
    * @param headers names and values
    */
   record Request(String method, String target, List<String> headers, String body) {
-    /** Tokens and running queries are not data, and their responses name no version. */
+    /** Tokens, running queries and metrics are not data, and their responses name no version. */
     boolean isAboutData() {
-      return !target.startsWith("/tokens") && !target.startsWith("/queries");
+      return Stream.of("/tokens", "/queries", "/metrics").noneMatch(target::startsWith);
     }
   }
 
   record Text(Exchange exchange, String body) {}
 
-  record Reply(Exchange exchange, String planSource) {}
+  record Reply(Exchange exchange, String planSource, String served) {
+    Reply(Exchange exchange) {
+      this(exchange, "", "");
+    }
+  }
 
   private record Target(URI address, AtomicInteger inFlight) {}
 
@@ -143,7 +147,7 @@ public final class Gateways implements AutoCloseable {
         .orElse(choices.getFirst());
   }
 
-  /** Sends a request about tokens or running queries. */
+  /** Sends a request about tokens, running queries or metrics. */
   Text manage(int gateway, String method, String path, String json) throws InterruptedException {
     List<String> lines = new CopyOnWriteArrayList<>();
     Request request =
@@ -222,8 +226,7 @@ public final class Gateways implements AutoCloseable {
       // A graph that holds no triple does not exist.
       if (status == 404 && request.isAboutData() && request.method().equals("GET")) {
         long version = Long.parseLong(header.apply("Hindsight-Version"));
-        return new Reply(
-            new Exchange(start, clock.micros(), gateway, 200, "", "", "", version), "");
+        return new Reply(new Exchange(start, clock.micros(), gateway, 200, "", "", "", version));
       }
       if (status == 200 || status == 201) {
         for (String line = body.readLine(); line != null; line = body.readLine()) {
@@ -233,7 +236,8 @@ public final class Gateways implements AutoCloseable {
             request.isAboutData() ? Long.parseLong(header.apply("Hindsight-Version")) : 0;
         return new Reply(
             new Exchange(start, clock.micros(), gateway, status, "", "", "", version),
-            header.apply("Hindsight-Plan-Source"));
+            header.apply("Hindsight-Plan-Source"),
+            header.apply("Hindsight-Served"));
       }
       String text = body.readAllAsString();
       if (!header.apply("Content-Type").startsWith("application/problem+json")
@@ -250,13 +254,12 @@ public final class Gateways implements AutoCloseable {
               problem.path("code").asText(),
               problem.path("outcome").asText(),
               problem.path("detail").asText(),
-              0),
-          "");
+              0));
     }
   }
 
   private Reply failed(long start, int gateway, String code, String detail) {
-    return new Reply(new Exchange(start, clock.micros(), gateway, 0, code, "", detail, 0), "");
+    return new Reply(new Exchange(start, clock.micros(), gateway, 0, code, "", detail, 0));
   }
 
   @Override

@@ -82,7 +82,7 @@ final class GraphClient {
     return recorder.read(gateways.choose(), new View(shape, graph), Mode.DEFAULT);
   }
 
-  List<View> everything() {
-    return IntStream.range(0, graphs.get()).mapToObj(n -> new View(Shape.GRAPH_GET, n)).toList();
+  List<View> everything(Shape shape) {
+    return IntStream.range(0, graphs.get()).mapToObj(n -> new View(shape, n)).toList();
   }
 }

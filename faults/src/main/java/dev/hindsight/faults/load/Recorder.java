@@ -75,17 +75,23 @@ final class Recorder {
   }
 
   Read read(int gateway, View view, Mode mode, Pace pace) throws InterruptedException {
-    String target =
-        switch (mode) {
-          case DEFAULT -> "/sparql?";
-          case UNCACHED -> "/sparql?cache=off&";
-          case BASELINE -> "/sparql?cache=off&planner=baseline&";
-        };
+    return read(gateway, view, mode, QUERY_HEADERS, pace);
+  }
+
+  /** The token must be one that lacks just the view's hidden stores. */
+  Read readAs(String token, int gateway, View view, Mode mode) throws InterruptedException {
+    List<String> headers = new ArrayList<>(QUERY_HEADERS);
+    headers.addAll(List.of("Authorization", "Bearer " + token));
+    return read(gateway, view, mode, headers, _ -> {});
+  }
+
+  private Read read(int gateway, View view, Mode mode, List<String> headers, Pace pace)
+      throws InterruptedException {
     boolean isGet = view.shape() == View.Shape.GRAPH_GET;
     Request request =
         isGet
             ? new Request("GET", requests.graphTarget(view.key(), false), GRAPH_HEADERS, "")
-            : new Request("POST", target, QUERY_HEADERS, requests.query(view));
+            : new Request("POST", "/sparql?" + mode.parameters(), headers, requests.query(view));
     AtomicReference<Digest> answer = new AtomicReference<>(Digest.NONE);
     AtomicLong lines = new AtomicLong();
     Gateways.Reply reply =
@@ -102,7 +108,13 @@ final class Recorder {
               pace.after(number);
             });
     Read read =
-        new Read(view, mode, reply.exchange(), reply.planSource(), requireNonNull(answer.get()));
+        new Read(
+            view,
+            mode,
+            reply.exchange(),
+            reply.planSource(),
+            reply.served(),
+            requireNonNull(answer.get()));
     reads.add(read);
     return read;
   }
@@ -158,10 +170,12 @@ final class Recorder {
     gateways.hangUp(gateway, requests.body(writeIds.incrementAndGet(), load), chunked);
   }
 
-  /** Every receipt, or null if the query fails. */
+  /** Every receipt that the stores hold, or null if the query fails. */
   @Nullable List<String> receipts(int gateway) throws InterruptedException {
     Collection<String> lines = new ConcurrentLinkedQueue<>();
-    Request query = new Request("POST", "/sparql?cache=off&", QUERY_HEADERS, requests.receipts());
+    Request query =
+        new Request(
+            "POST", "/sparql?" + Mode.STORES.parameters(), QUERY_HEADERS, requests.receipts());
     Gateways.Reply reply = gateways.send(gateway, query, Exchange.DEADLINE_SECONDS, lines::add);
     return reply.exchange().succeeded() ? lines.stream().skip(1).toList() : null;
   }

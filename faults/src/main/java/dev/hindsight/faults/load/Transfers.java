@@ -7,11 +7,14 @@ import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Roll;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -22,7 +25,11 @@ public final class Transfers {
   private static final int ABANDONED_LOADS = 8;
   private static final int RELOADED_ENTRIES = 2_000;
   private static final int RELOADS = 6;
-  private static final int ANSWERS_PER_GATEWAY = 2;
+  private static final List<Mode> MODES = List.of(Mode.STORES, Mode.STORES, Mode.UNCACHED);
+  private static final int BALLAST_CLIENTS = 4;
+
+  /** Together they are over 30 MiB, and a commit feed keeps 24. */
+  private static final int BALLAST_WRITES = 600;
 
   /** Past the rows whose notes a gateway keeps in memory, with more to come than sockets hold. */
   private static final int ROWS_BEFORE_FAULT = 70_000;
@@ -35,6 +42,7 @@ public final class Transfers {
   private final Gateways gateways;
   private final Recorder recorder;
   private final IntFunction<Change.Range> freshEntries;
+  private final AtomicLong ballast = new AtomicLong();
   private int partsLoaded;
 
   Transfers(Gateways gateways, Recorder recorder, IntFunction<Change.Range> freshEntries) {
@@ -85,13 +93,31 @@ public final class Transfers {
     return write.acknowledgement().isPresent();
   }
 
+  /** Commits more than a commit feed keeps, through one gateway. */
+  public void overrunFeed(int gateway) throws InterruptedException {
+    Callable<Boolean> client =
+        () -> {
+          long held = 0;
+          for (int left = BALLAST_WRITES / BALLAST_CLIENTS; left > 0; left--) {
+            long next = ballast.incrementAndGet();
+            Write write =
+                recorder.write(gateway, new Change.Ballast(next, held), Repeat.UNTIL_ACKNOWLEDGED);
+            held = write.acknowledgement().isPresent() ? next : 0;
+          }
+          return true;
+        };
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      threads.invokeAll(Collections.nCopies(BALLAST_CLIENTS, client));
+    }
+  }
+
   /** Has each gateway stream long answers, and holds them up midway for the interruption. */
   public void readThrough(Interruption interruption) throws IOException, InterruptedException {
     for (; partsLoaded < Roll.PARTS; partsLoaded++) {
       recorder.prepare(new Change.LoadRoll(partsLoaded));
     }
     List<Integer> inUse = gateways.inUse();
-    int count = ANSWERS_PER_GATEWAY * inUse.size();
+    int count = MODES.size() * inUse.size();
     CountDownLatch over = new CountDownLatch(1);
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -99,6 +125,7 @@ public final class Transfers {
             Stream.generate(() -> new CountDownLatch(1)).limit(count).toList();
         for (int index = 0; index < count; index++) {
           int gateway = inUse.get(index % inUse.size());
+          Mode mode = MODES.get(index / inUse.size());
           CountDownLatch reached = midway.get(index);
           threads.submit(
               () -> {
@@ -106,7 +133,7 @@ public final class Transfers {
                   return recorder.read(
                       gateway,
                       View.ROLL,
-                      Mode.UNCACHED,
+                      mode,
                       row -> {
                         if (row == ROWS_BEFORE_FAULT) {
                           reached.countDown();

@@ -8,6 +8,7 @@ import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.RunClock;
+import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.history.Write;
@@ -39,6 +40,10 @@ import java.util.function.Function;
 public final class Workload implements AutoCloseable {
   private static final int FIRST_ENTRIES = 12_000;
   private static final int BULK_ENTRIES = 2_000;
+
+  /** From these on, an update's quads no longer travel with its record. */
+  private static final int MEDIUM_ENTRIES = 200;
+
   private static final int KEPT_LOADS = 3;
   private static final int KEPT_SMALL_RANGES = 100;
   private static final int MAX_OPEN_PER_STREAM = 400;
@@ -46,6 +51,16 @@ public final class Workload implements AutoCloseable {
   private static final int FLOOD_CLIENTS = 800;
   private static final long FLOOD_MICROS = 15_000_000;
   private static final View LARGEST = new View(Shape.PARTS, 0);
+  private static final List<Shape> ENTRY_SHAPES =
+      List.of(
+          Shape.JOIN,
+          Shape.PARTS,
+          Shape.UNCITED,
+          Shape.COUNT,
+          Shape.COUNT_EXISTS,
+          Shape.ENTRY,
+          Shape.HOMES,
+          Shape.REACH);
   private static final long GROUP_MICROS = 3_000_000;
   private static final long LAST_READ_MICROS = 60_000_000;
 
@@ -53,7 +68,9 @@ public final class Workload implements AutoCloseable {
   private final Requests requests;
   private final Recorder recorder;
   private final Transfers transfers;
-  private final Pairs pairs;
+  private final RightsClient rights;
+  private final Rebuilds rebuilds;
+  private final Setting setting;
   private final GraphClient graphs;
   private final TokenClient tokens;
   private final CancelClient cancels;
@@ -66,18 +83,21 @@ public final class Workload implements AutoCloseable {
   // Only acknowledged ranges are removed, each by one write, which makes effects commute.
   private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
   private final Queue<Range> loads = new LinkedBlockingQueue<>();
+  private final Queue<Range> mediumRanges = new LinkedBlockingQueue<>();
   private volatile long latestEntry = 1;
   private volatile Change.Retag latestRetag = new Change.Retag(0, 0);
   private volatile Forks.Side heavySide = Forks.Side.LEFT;
 
-  public Workload(Gateways gateways, List<String> stores, RunClock clock, long seed) {
+  public Workload(Gateways gateways, Setting setting, RunClock clock, long seed) {
     this.gateways = gateways;
+    this.setting = setting;
     this.clock = clock;
     String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-    requests = new Requests("http://faults.example/" + run + "/", stores);
+    requests = new Requests("http://faults.example/" + run + "/", setting.firstStores());
     recorder = new Recorder(gateways, requests);
     transfers = new Transfers(gateways, recorder, this::fresh);
-    pairs = new Pairs(gateways, recorder);
+    rights = new RightsClient(gateways, recorder, requests);
+    rebuilds = new Rebuilds(gateways);
     graphs = new GraphClient(gateways, recorder);
     tokens = new TokenClient(gateways, requests);
     cancels = new CancelClient(gateways, requests, clock);
@@ -92,16 +112,16 @@ public final class Workload implements AutoCloseable {
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       recorder.prepare(change);
     }
-    stream(readsPerSecond, this::read);
+    stream(readsPerSecond, random -> ask(view(random), anyMode(random)));
     stream(writesPerSecond, this::write);
     stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
     stream(0.25, this::bulk);
-    stream(readsPerSecond / 10, this::readTags);
+    stream(readsPerSecond / 10, random -> ask(tagView(random), anyMode(random)));
     if (requests.stores().size() > 1) {
       stream(writesPerSecond / 20, this::retag);
     }
-    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random));
-    stream(1, random -> fork(Shape.RARE_FORK, random));
+    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random, false));
+    stream(1, random -> fork(Shape.RARE_FORK, random, false));
     if (others.contains(Client.GRAPHS)) {
       stream(1, random -> () -> graphs.write(random));
       stream(4, random -> () -> graphs.read(random));
@@ -112,6 +132,29 @@ public final class Workload implements AutoCloseable {
     if (others.contains(Client.CANCELS)) {
       stream(0.25, random -> () -> cancels.step(random));
     }
+    startOnStores(readsPerSecond);
+    stream(readsPerSecond / 10, random -> ask(entryView(random), anyMode(random)));
+    stream(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
+    stream(0.25, this::medium);
+    stream(1, _ -> () -> rebuilds.look(gateways.choose()));
+    List<Integer> masks = requests.homes().hiddenMasks();
+    if (others.contains(Client.RIGHTS) && masks.size() > 1) {
+      if (!rights.makeTokens()) {
+        throw new IOException("could not make the tokens for some stores");
+      }
+      stream(0.2, _ -> rights::makeTokens);
+      stream(readsPerSecond / 5, random -> askWithSomeRights(masks, random));
+    }
+  }
+
+  /** Serving copies would answer nearly everything else, and hide what the stores do. */
+  private void startOnStores(double readsPerSecond) {
+    stream(readsPerSecond / 2, random -> ask(view(random), uncached(random, true)));
+    stream(0.25, _ -> ask(View.SCAN, Mode.STORES));
+    stream(readsPerSecond / 20, random -> ask(tagView(random), uncached(random, true)));
+    stream(readsPerSecond / 20, random -> ask(entryView(random), uncached(random, true)));
+    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random, true));
+    stream(1, random -> fork(Shape.RARE_FORK, random, true));
   }
 
   private void stream(double perSecond, Function<SplittableRandom, Callable<?>> next) {
@@ -141,45 +184,76 @@ public final class Workload implements AutoCloseable {
     streams.add(Thread.ofPlatform().daemon().start(pace));
   }
 
-  private Callable<?> read(SplittableRandom random) {
-    // The popular topics are not the large ones.
+  /** The popular topics are not the large ones. */
+  private static long popular(SplittableRandom random) {
     long rank = (long) (Entries.TOPICS * Math.pow(random.nextDouble(), 4));
-    long popular = rank * 37 + 111;
-    long topic = random.nextInt(4) == 0 ? Entries.topic(latestEntry) : popular % Entries.TOPICS;
-    View view =
-        switch (random.nextInt(10)) {
-          case 0, 1, 2 -> new View(Shape.JOIN, topic);
-          case 3, 4 -> new View(Shape.PARTS, topic);
-          case 5 -> new View(Shape.COUNT, popular % Entries.SOURCES);
-          case 6, 7 -> new View(Shape.ENTRY, latestEntry);
-          case 8 -> View.BALANCES;
-          default ->
-              new View(
-                  Shape.CELL, random.nextBoolean() ? group() : random.nextInt(Entries.FIRST_GROUP));
-        };
-    return ask(view, random);
+    return rank * 37 + 111;
   }
 
-  private Callable<?> readTags(SplittableRandom random) {
+  private long topic(long popular, SplittableRandom random) {
+    return random.nextInt(4) == 0 ? Entries.topic(latestEntry) : popular % Entries.TOPICS;
+  }
+
+  private View view(SplittableRandom random) {
+    long popular = popular(random);
+    long topic = topic(popular, random);
+    return switch (random.nextInt(10)) {
+      case 0, 1, 2 -> new View(Shape.JOIN, topic);
+      case 3, 4 -> new View(Shape.PARTS, topic);
+      case 5 -> new View(Shape.COUNT, popular % Entries.SOURCES);
+      case 6, 7 -> new View(Shape.ENTRY, latestEntry);
+      case 8 -> View.BALANCES;
+      default ->
+          new View(
+              Shape.CELL, random.nextBoolean() ? group() : random.nextInt(Entries.FIRST_GROUP));
+    };
+  }
+
+  /** Any question about entries whose answer is known for a token with some stores too. */
+  private View entryView(SplittableRandom random) {
+    long popular = popular(random);
+    Shape shape = ENTRY_SHAPES.get(random.nextInt(ENTRY_SHAPES.size()));
+    return switch (shape) {
+      case JOIN, PARTS, UNCITED -> new View(shape, topic(popular, random));
+      case COUNT, COUNT_EXISTS -> new View(shape, popular % Entries.SOURCES);
+      default -> new View(shape, latestEntry);
+    };
+  }
+
+  private View tagView(SplittableRandom random) {
     Change.Retag latest = latestRetag;
     List<Integer> items = List.of(latest.gaining(), latest.losing(), random.nextInt(Tags.ITEMS));
-    return ask(Tags.viewOf(items.get(Math.min(2, random.nextInt(4)))), random);
+    return Tags.viewOf(items.get(Math.min(2, random.nextInt(4))));
+  }
+
+  private Callable<?> askWithSomeRights(List<Integer> masks, SplittableRandom random) {
+    View view = entryView(random);
+    int hidden = masks.get(random.nextInt(1, masks.size()));
+    Mode mode = random.nextInt(5) == 0 ? uncached(random, true) : anyMode(random);
+    return () -> rights.ask(view, hidden, mode);
   }
 
   private Callable<?> retag(SplittableRandom random) {
     return send(new Change.Retag(random.nextInt(Tags.ITEMS), random.nextInt(Tags.ITEMS)), random);
   }
 
-  private Callable<?> ask(View view, SplittableRandom random) {
-    Mode mode =
-        random.nextBoolean() ? Mode.DEFAULT : random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
+  private static Mode anyMode(SplittableRandom random) {
+    return random.nextBoolean() ? Mode.DEFAULT : uncached(random, false);
+  }
+
+  private static Mode uncached(SplittableRandom random, boolean onStores) {
+    if (random.nextBoolean()) {
+      return onStores ? Mode.STORES : Mode.UNCACHED;
+    }
+    return onStores ? Mode.STORES_BASELINE : Mode.BASELINE;
+  }
+
+  private Callable<?> ask(View view, Mode mode) {
     return () -> recorder.read(gateways.choose(), view, mode);
   }
 
-  private Callable<?> fork(Shape shape, SplittableRandom random) {
-    View view = new View(shape, Forks.key(heavySide, random));
-    Mode mode = random.nextBoolean() ? Mode.UNCACHED : Mode.BASELINE;
-    return () -> recorder.read(gateways.choose(), view, mode);
+  private Callable<?> fork(Shape shape, SplittableRandom random, boolean onStores) {
+    return ask(new View(shape, Forks.key(heavySide, random)), uncached(random, onStores));
   }
 
   /** Turns to the forks whose hub is on that side. No count and no constant's weight shows it. */
@@ -187,10 +261,10 @@ public final class Workload implements AutoCloseable {
     heavySide = heavy;
   }
 
-  /** Whether each gateway answers the first fork with a learned plan. */
+  /** Whether each gateway answers the first fork from the stores with a learned plan. */
   public boolean hasLearnedForks() throws InterruptedException {
     for (int gateway : gateways.inUse()) {
-      if (!recorder.read(gateway, new View(Shape.FORK, 0), Mode.UNCACHED).learned()) {
+      if (!recorder.read(gateway, new View(Shape.FORK, 0), Mode.STORES).learned()) {
         return false;
       }
     }
@@ -203,10 +277,6 @@ public final class Workload implements AutoCloseable {
 
   public Transfers transfers() {
     return transfers;
-  }
-
-  public Pairs pairs() {
-    return pairs;
   }
 
   /** Asks each gateway something that it can answer from the catalog alone. */
@@ -245,13 +315,18 @@ public final class Workload implements AutoCloseable {
         old.count() > 0 ? new Change.Unload(old) : new Change.Load(fresh(BULK_ENTRIES)), random);
   }
 
+  private Callable<?> medium(SplittableRandom random) {
+    Range added = fresh(random.nextInt(MEDIUM_ENTRIES, 2 * MEDIUM_ENTRIES));
+    return send(new Change.Swap(added, oldest(mediumRanges, 1)), random);
+  }
+
   private Callable<?> send(Change change, SplittableRandom random) {
     Repeat repeat = Repeat.any(random);
     return () -> {
       Write write = recorder.write(gateways.choose(), change, repeat);
       if (write.acknowledgement().isPresent()) {
         if (change instanceof Change.Swap(Range added, Range removed)) {
-          smallRanges.add(added);
+          (added.count() < MEDIUM_ENTRIES ? smallRanges : mediumRanges).add(added);
           latestEntry = removed.count() > 0 && added.count() == 1 ? removed.first() : added.first();
         } else if (change instanceof Change.Load(Range added)) {
           loads.add(added);
@@ -292,7 +367,8 @@ public final class Workload implements AutoCloseable {
   }
 
   private Read askMuch() throws InterruptedException {
-    return recorder.read(gateways.choose(), LARGEST, Mode.UNCACHED);
+    Mode mode = ThreadLocalRandom.current().nextBoolean() ? Mode.UNCACHED : Mode.STORES;
+    return recorder.read(gateways.choose(), LARGEST, mode);
   }
 
   /**
@@ -311,8 +387,10 @@ public final class Workload implements AutoCloseable {
     for (int gateway : gateways.inUse()) {
       Change wide = new Change.Swap(fresh(12), Range.EMPTY);
       Exchange exchange = recorder.write(gateway, wide, Repeat.NEVER).attempts().getLast();
-      if (exchange.succeeded()) {
-        exchange = recorder.read(gateway, new View(Shape.PARTS, 20), Mode.UNCACHED).exchange();
+      for (Mode mode : List.of(Mode.STORES, Mode.UNCACHED)) {
+        if (exchange.succeeded()) {
+          exchange = recorder.read(gateway, new View(Shape.PARTS, 20), mode).exchange();
+        }
       }
       if (!exchange.succeeded()) {
         return Optional.of(exchange);
@@ -321,7 +399,10 @@ public final class Workload implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Stops the streams, waits for open requests, and reads everything back. */
+  /**
+   * Stops the streams, waits for open requests, and reads everything back from each gateway and
+   * from the stores.
+   */
   public History finish(boolean faultsKnown, List<Episode> episodes) throws InterruptedException {
     for (Thread stream : streams) {
       stream.interrupt();
@@ -329,30 +410,45 @@ public final class Workload implements AutoCloseable {
     }
     threads.close();
     Deque<View> unread = new ArrayDeque<>(Entries.everything());
-    unread.addAll(graphs.everything());
+    unread.add(View.BALLAST);
+    for (int gateway : gateways.inUse()) {
+      readUntilFailure(gateway, new ArrayDeque<>(unread), Mode.UNCACHED);
+    }
+    unread.addAll(graphs.everything(Shape.GRAPH));
+    unread.addAll(graphs.everything(Shape.GRAPH_GET));
     List<String> receipts = null;
     long giveUp = clock.micros() + LAST_READ_MICROS;
     for (int round = 0; receipts == null && clock.micros() < giveUp; round++) {
       int gateway = gateways.inUse().get(round % gateways.inUse().size());
-      while (!unread.isEmpty()
-          && recorder.read(gateway, unread.getFirst(), Mode.UNCACHED).exchange().succeeded()) {
-        unread.removeFirst();
-      }
+      readUntilFailure(gateway, unread, Mode.STORES);
       // Last of all: a write that has no receipt by now is in none of the answers.
       receipts = unread.isEmpty() ? recorder.receipts(gateway) : null;
       Thread.sleep(100);
     }
+    if (receipts != null) {
+      rights.revokeTokens();
+    }
     return new History(
+        setting,
         requests.stores(),
         recorder.reads(),
         recorder.writes(),
         List.of(),
         tokens.finish(receipts != null),
         cancels.cancellations(),
+        rebuilds.count(),
         faultsKnown,
         episodes,
         receipts,
         clock.micros());
+  }
+
+  private void readUntilFailure(int gateway, Deque<View> unread, Mode mode)
+      throws InterruptedException {
+    while (!unread.isEmpty()
+        && recorder.read(gateway, unread.getFirst(), mode).exchange().succeeded()) {
+      unread.removeFirst();
+    }
   }
 
   @Override

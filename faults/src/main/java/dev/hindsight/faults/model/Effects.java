@@ -13,15 +13,19 @@ import java.util.Map;
 public final class Effects {
   private final Map<View, Digest> views = new HashMap<>();
 
-  private Effects() {}
+  private final Homes homes;
+
+  private Effects(Homes homes) {
+    this.homes = homes;
+  }
 
   /**
    * Works out a write's effects.
    *
    * @param seen the values of {@link #cellsRead}, as the write's receipt gives them
    */
-  public static Map<View, Digest> of(Change change, List<Long> seen) {
-    Effects effects = new Effects();
+  public static Map<View, Digest> of(Change change, List<Long> seen, Homes homes) {
+    Effects effects = new Effects(homes);
     switch (change) {
       case Change.Setup _ -> {
         for (int cell = 0; cell < Entries.FIRST_GROUP; cell++) {
@@ -52,8 +56,10 @@ public final class Effects {
           effects.credit(to, amount);
         }
       }
-      case Change.Pair(int set, long number) ->
-          effects.row(new View(Shape.PAIRS, set), "pair/" + number + "," + number, 1);
+      case Change.Ballast(long added, long removed) -> {
+        effects.row(View.BALLAST, Ballast.row(added), 1);
+        effects.row(View.BALLAST, Ballast.row(removed), removed == 0 ? 0 : -1);
+      }
       case Change.Increment(int counter) -> effects.credit(counter, 1);
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));
       case Change.Audit _ -> {}
@@ -77,7 +83,7 @@ public final class Effects {
           Change.LoadFixtures _,
           Change.LoadRoll _,
           Change.Retag _,
-          Change.Pair _,
+          Change.Ballast _,
           Change.Swap _,
           Change.Load _,
           Change.Graph _,
@@ -89,8 +95,9 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL, PAIRS, NOTHING -> Digest.ofRow(row);
-      case COUNT, COUNT_EXISTS, CELL, FORK, RARE_FORK, TAGS -> Digest.ofNumber(Long.parseLong(row));
+      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, NOTHING -> Digest.ofRow(row);
+      case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, TAGS ->
+          Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case BALANCES -> {
         int comma = row.indexOf(',');
@@ -111,21 +118,65 @@ public final class Effects {
   }
 
   private void entries(Range range, int sign) {
-    for (long entry = range.first(); entry < range.first() + range.count(); entry++) {
-      String name = "entry/" + entry;
-      long topic = Entries.topic(entry);
-      long source = Entries.source(entry);
-      String note = Entries.note(entry);
-      row(new View(Shape.JOIN, topic), name + "," + Entries.label(source), sign);
-      row(new View(Shape.PARTS, topic), name + ",source/" + source + "," + note.length(), sign);
+    for (int hidden : homes.hiddenMasks()) {
+      for (long entry = range.first(); entry < range.first() + range.count(); entry++) {
+        entry(entry, hidden, sign);
+      }
+      if (range.count() > 0) {
+        lookups(range.first(), hidden, sign);
+      }
+    }
+  }
+
+  private void entry(long entry, int hidden, int sign) {
+    String name = "entry/" + entry;
+    long topic = Entries.topic(entry);
+    long source = Entries.source(entry);
+    String note = Entries.note(entry);
+    boolean cites = homes.shows(hidden, Homes.ofSource(entry));
+    boolean hasNote = homes.shows(hidden, Homes.ofNote(entry));
+    if (hidden == 0) {
       row(View.SCAN, name + "," + note, sign);
-      add(new View(Shape.COUNT, source), Digest.ofNumber(sign));
-      add(new View(Shape.COUNT_EXISTS, source), Digest.ofNumber(sign));
-      if (entry == range.first()) {
-        View lookup = new View(Shape.ENTRY, entry);
-        row(lookup, "about,topic/" + topic, sign);
-        row(lookup, "cites,source/" + source, sign);
-        row(lookup, "note," + note, sign);
+    }
+    if (Homes.ofTopic(entry).stream().noneMatch(place -> homes.shows(hidden, place))) {
+      return;
+    }
+    String parts = (cites ? "source/" + source : "") + "," + (hasNote ? note.length() : "");
+    row(new View(Shape.PARTS, topic, hidden), name + "," + parts, sign);
+    if (!cites) {
+      add(new View(Shape.UNCITED, topic, hidden), Digest.ofNumber(sign));
+      return;
+    }
+    add(new View(Shape.COUNT, source, hidden), Digest.ofNumber(sign));
+    add(new View(Shape.COUNT_EXISTS, source, hidden), Digest.ofNumber(sign));
+    if (homes.shows(hidden, Homes.OF_LABELS)) {
+      row(new View(Shape.JOIN, topic, hidden), name + "," + Entries.label(source), sign);
+    }
+  }
+
+  /** Only the first entry of a range is ever looked up. */
+  private void lookups(long entry, int hidden, int sign) {
+    record Part(String predicate, String object, List<Integer> places) {}
+    for (Part part :
+        List.of(
+            new Part("about", "topic/" + Entries.topic(entry), Homes.ofTopic(entry)),
+            new Part("cites", "source/" + Entries.source(entry), List.of(Homes.ofSource(entry))),
+            new Part("note", Entries.note(entry), List.of(Homes.ofNote(entry))))) {
+      List<String> stores =
+          part.places.stream()
+              .filter(place -> homes.shows(hidden, place))
+              .map(homes::store)
+              .distinct()
+              .toList();
+      for (String store : stores) {
+        row(
+            new View(Shape.HOMES, entry, hidden),
+            "urn:store:" + store + "," + part.predicate,
+            sign);
+      }
+      if (!stores.isEmpty()) {
+        row(new View(Shape.ENTRY, entry, hidden), part.predicate + "," + part.object, sign);
+        row(new View(Shape.REACH, entry, hidden), part.object, sign);
       }
     }
   }

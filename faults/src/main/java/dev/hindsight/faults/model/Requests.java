@@ -17,18 +17,22 @@ public final class Requests {
   private record Quad(String store, String triple) {}
 
   private final String prefix;
-  private final List<String> firstStores;
+  private final Homes homes;
   private final List<String> stores;
 
   /** The prefix begins every IRI, and keeps this run apart from other data in the stores. */
   public Requests(String prefix, List<String> stores) {
     this.prefix = prefix;
-    firstStores = stores;
+    homes = new Homes(stores);
     this.stores = new CopyOnWriteArrayList<>(stores);
   }
 
   public String prefix() {
     return prefix;
+  }
+
+  public Homes homes() {
+    return homes;
   }
 
   public List<String> stores() {
@@ -59,7 +63,14 @@ public final class Requests {
           expand(
               "SELECT (COUNT(*) AS ?n) {?e <~cites> <~source/%d> FILTER EXISTS {?e <~about> ?t}}"
                   .formatted(key));
-      case PAIRS -> expand("SELECT ?pair ?n {?pair <~in> <~set/%d>; <~number> ?n}".formatted(key));
+      case UNCITED ->
+          expand(
+              "SELECT (COUNT(*) AS ?n) {?e <~about> <~topic/%d> FILTER NOT EXISTS {?e <~cites> ?s}}"
+                  .formatted(key));
+      case HOMES -> expand("SELECT ?g ?p {GRAPH ?g {<~entry/%d> ?p ?o}}".formatted(key));
+      case REACH ->
+          expand("SELECT ?o {<~entry/%d> (<~about>|<~cites>|<~note>)+ ?o}".formatted(key));
+      case BALLAST -> expand(Ballast.QUERY);
       case ENTRY -> expand("SELECT ?p ?o {<~entry/%d> ?p ?o}".formatted(key));
       case SCAN -> expand("SELECT ?e ?note {?e <~note> ?note}");
       case BALANCES -> expand("SELECT ?cell ?value {?cell <~value> ?value}");
@@ -81,7 +92,7 @@ public final class Requests {
 
   /** The path and parameters that name a graph, and give it a home if it is new. */
   public String graphTarget(long graph, boolean withHome) {
-    String home = "store=" + firstStores.get((int) (graph % firstStores.size())) + "&";
+    String home = "store=" + homes.store((int) graph) + "&";
     return expand("/data?graph=~graph/" + graph + "&" + (withHome ? home : ""));
   }
 
@@ -124,13 +135,11 @@ public final class Requests {
                   .formatted(
                       block(List.of(quad(0, Tags.repeated(losing)))),
                       block(List.of(quad(1, Tags.tag(gaining, "<~write/" + id + ">")), receipt)));
-          case Change.Pair(int set, long number) ->
-              "INSERT DATA "
-                  + block(
-                      List.of(
-                          quad(0, "<~pair/%d> <~in> <~set/%d>".formatted(number, set)),
-                          quad(1, "<~pair/%d> <~number> %d".formatted(number, number)),
-                          receipt));
+          case Change.Ballast(long added, long removed) ->
+              "DELETE DATA %s; INSERT DATA %s"
+                  .formatted(
+                      block(List.of(quad((int) removed, Ballast.triple(removed)))),
+                      block(List.of(quad((int) added, Ballast.triple(added)), receipt)));
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
           case Change.Graph graph ->
@@ -214,7 +223,10 @@ public final class Requests {
   private List<Quad> setup() {
     List<Quad> quads = new ArrayList<>();
     for (int source = 0; source < Entries.SOURCES; source++) {
-      quads.add(quad(0, "<~source/%d> <~label> \"%s\"".formatted(source, Entries.label(source))));
+      quads.add(
+          quad(
+              Homes.OF_LABELS,
+              "<~source/%d> <~label> \"%s\"".formatted(source, Entries.label(source))));
     }
     for (int cell = 0; cell < Entries.FIRST_GROUP; cell++) {
       quads.add(cell(cell, String.valueOf(Entries.OPENING_BALANCE)));
@@ -222,19 +234,16 @@ public final class Requests {
     return quads;
   }
 
-  /** An entry's triples go to different stores, and every fifth topic triple to two. */
   private List<Quad> quads(Range range) {
     List<Quad> quads = new ArrayList<>();
     for (long entry = range.first(); entry < range.first() + range.count(); entry++) {
       String subject = "<~entry/" + entry + "> ";
       String about = subject + "<~about> <~topic/" + Entries.topic(entry) + ">";
-      int shift = (int) (entry % 2);
-      quads.add(quad(shift, about));
-      if (Entries.topicCopies(entry) == 2) {
-        quads.add(quad(1 - shift, about));
-      }
-      quads.add(quad(1 + shift, subject + "<~cites> <~source/" + Entries.source(entry) + ">"));
-      quads.add(quad(2 + shift, subject + "<~note> \"" + Entries.note(entry) + "\""));
+      Homes.ofTopic(entry).forEach(place -> quads.add(quad(place, about)));
+      quads.add(
+          quad(
+              Homes.ofSource(entry), subject + "<~cites> <~source/" + Entries.source(entry) + ">"));
+      quads.add(quad(Homes.ofNote(entry), subject + "<~note> \"" + Entries.note(entry) + "\""));
     }
     return quads;
   }
@@ -244,7 +253,7 @@ public final class Requests {
   }
 
   private Quad quad(int store, String triple) {
-    return new Quad(firstStores.get(store % firstStores.size()), triple);
+    return new Quad(homes.store(store), triple);
   }
 
   private String home(long id) {

@@ -18,7 +18,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes what a run leaves behind. */
 public final class RunFiles {
-  private static final int HISTORY_FORMAT = 1;
+  private static final int HISTORY_FORMAT = 2;
 
   private RunFiles() {}
 
@@ -32,6 +32,7 @@ public final class RunFiles {
             .flatMap(promise -> verdict.violations(promise).stream().map(v -> promise + " " + v))
             .toList());
     List<Object> lines = new ArrayList<>(List.of(Map.of("format", HISTORY_FORMAT)));
+    lines.add(history.setting());
     lines.addAll(history.episodes());
     lines.addAll(history.writes());
     lines.addAll(history.reads());

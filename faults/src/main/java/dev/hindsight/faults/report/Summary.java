@@ -30,6 +30,10 @@ public final class Summary {
     long learned = history.reads().stream().filter(Read::learned).count();
     text.append("\nQueries: ").append(outcomes(history.queries()));
     text.append(", of which ").append(learned).append(" ran a learned plan");
+    text.append("\nServed: ").append(routes(history.reads().stream()));
+    text.append("\nServed to tokens for some stores: ");
+    text.append(routes(history.reads().stream().filter(read -> read.view().hidden() != 0)));
+    text.append("\nServing copies replaced by running gateways: ").append(history.rebuilds());
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
     text.append("\nBackups and restores: ");
     text.append(outcomes(history.backups().stream().map(Backup::exchange))).append("\n\n");
@@ -77,6 +81,12 @@ public final class Summary {
             .sorted()
             .toArray();
     return micros.length == 0 ? 0 : micros[(int) (share * (micros.length - 1))] / 1e3;
+  }
+
+  private static Map<String, Long> routes(Stream<Read> reads) {
+    return reads
+        .filter(read -> !read.served().isEmpty())
+        .collect(Collectors.groupingBy(Read::served, TreeMap::new, Collectors.counting()));
   }
 
   private static Map<String, Long> outcomes(Stream<Exchange> exchanges) {

@@ -12,6 +12,8 @@ import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.Route;
+import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.TokenRequest.Verb;
 import dev.hindsight.faults.history.View;
@@ -20,6 +22,7 @@ import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Dump;
 import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Homes;
 import dev.hindsight.faults.model.Requests;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +35,9 @@ class VerdictTest {
   private static final Change ADD_ONE = new Change.Swap(new Range(1, 1), Range.EMPTY);
   private static final Change ADD_TWO = new Change.Swap(new Range(2, 1), Range.EMPTY);
   private static final Change INCREMENT = new Change.Increment(Entries.ACCOUNTS);
+  private static final Homes HOMES = new Homes(List.of("alpha", "beta", "gamma"));
 
+  private Setting setting = new Setting(HOMES.stores(), Set.of(), Set.of(), 0);
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
@@ -76,9 +81,9 @@ class VerdictTest {
   private void read(View view, Exchange exchange, Change... held) {
     Digest answer =
         Stream.of(held)
-            .map(change -> Effects.of(change, List.of()).get(view))
+            .map(change -> Effects.of(change, List.of(), HOMES).get(view))
             .reduce(Digest.NONE, Digest::plus);
-    reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", answer));
+    reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", "stores", answer));
   }
 
   private void episode(int from, int to, boolean outage, String... problems) {
@@ -97,12 +102,14 @@ class VerdictTest {
   private void assertBroken(Promise... expected) {
     History history =
         new History(
-            List.of("alpha", "beta", "gamma"),
+            setting,
+            HOMES.stores(),
             reads,
             writes,
             backups,
             tokenRequests,
             cancellations,
+            0,
             true,
             episodes,
             receipts,
@@ -394,8 +401,8 @@ class VerdictTest {
     comparePlansAt(61);
     for (int sample = 0; sample < 500; sample++) {
       for (Read.Mode mode : List.of(Read.Mode.BASELINE, Read.Mode.UNCACHED)) {
-        reads.add(new Read(View.SCAN, mode, quick(61, 1), "baseline", Digest.NONE));
-        reads.add(new Read(View.SCAN, mode, quick(100, 0), "baseline", Digest.NONE));
+        reads.add(new Read(View.SCAN, mode, quick(61, 1), "baseline", "stores", Digest.NONE));
+        reads.add(new Read(View.SCAN, mode, quick(100, 0), "baseline", "stores", Digest.NONE));
       }
     }
     assertBroken(Promise.PLANS);
@@ -407,8 +414,11 @@ class VerdictTest {
 
   private void comparePlansAt(int second) {
     for (int sample = 0; sample < 50; sample++) {
-      reads.add(new Read(View.SCAN, Read.Mode.BASELINE, quick(second, 0), "baseline", Digest.NONE));
-      reads.add(new Read(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), "learned", Digest.NONE));
+      reads.add(
+          new Read(
+              View.SCAN, Read.Mode.BASELINE, quick(second, 0), "baseline", "stores", Digest.NONE));
+      reads.add(
+          new Read(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), "learned", "stores", Digest.NONE));
     }
   }
 
@@ -478,5 +488,80 @@ class VerdictTest {
     assertBroken();
     read(graph, ok(5, 6), first, new Change.Graph(Change.Graph.Method.PUT, 0, Contents.NONE, next));
     assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void aFailedChangeOfTokensMustGiveItsOutcome() {
+    episode(1, 5, true);
+    token(Verb.MAKE, failed(2, 503, "LEDGER_UNREACHABLE", Exchange.NOT_APPLIED));
+    assertBroken();
+    token(Verb.MAKE, failed(3, 503, "LEDGER_UNREACHABLE", ""));
+    assertBroken(Promise.EXPLICIT);
+  }
+
+  private void served(View view, Read.Mode mode, Exchange exchange, Route route, String... rows) {
+    Digest answer = Stream.of(rows).map(Digest::ofRow).reduce(Digest.NONE, Digest::plus);
+    reads.add(new Read(view, mode, exchange, "", route.label(), answer));
+  }
+
+  @Test
+  void aTokenMayNotSeeARowOfAStoreThatItLacks() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    View withoutBeta = new View(Shape.HOMES, 1, 0b010);
+    String cites = "urn:store:gamma,cites";
+    String note = "urn:store:alpha,note";
+    served(withoutBeta, Read.Mode.UNCACHED, ok(3, 5), Route.COPY, cites, note);
+    assertBroken();
+    served(
+        withoutBeta, Read.Mode.UNCACHED, ok(3, 5), Route.COPY, cites, note, "urn:store:beta,about");
+    assertBroken(Promise.RIGHTS);
+  }
+
+  @Test
+  void noCopyMayAnswerAQueryThatAsksForTheStores() {
+    served(View.SCAN, Read.Mode.STORES, ok(1, 1), Route.STORES);
+    assertBroken();
+    served(View.SCAN, Read.Mode.STORES, ok(1, 1), Route.MIXED);
+    assertBroken(Promise.ROUTED);
+  }
+
+  @Test
+  void noCopyMayAnswerForAStoreThatMayNotBeCopied() {
+    write(1, ADD_ONE, ok(1, 5));
+    receipts.add("1");
+    View parts = new View(Shape.PARTS, Entries.topic(1));
+    Digest answer = Effects.of(ADD_ONE, List.of(), HOMES).get(parts);
+    reads.add(new Read(parts, Read.Mode.UNCACHED, ok(3, 5), "", "copy", answer));
+    assertBroken();
+    setting = new Setting(HOMES.stores(), Set.of("beta"), Set.of(), 0);
+    assertBroken(Promise.ROUTED);
+  }
+
+  @Test
+  void aRunFailsIfItMissesWhatItWasMeantToTest() {
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 0);
+    assertBroken(Promise.EXERCISED);
+    serveMany(1, Route.FORWARDED);
+    assertBroken();
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 1);
+    assertBroken(Promise.EXERCISED);
+  }
+
+  @Test
+  void copiesMustBeBackInUseAfterAMinute() {
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0);
+    write(1, ADD_ONE, refused(200));
+    serveMany(1, Route.COPY);
+    serveMany(30, Route.STORES);
+    assertBroken();
+    serveMany(90, Route.STORES);
+    assertBroken(Promise.COPIES_USED);
+  }
+
+  private void serveMany(int second, Route route) {
+    for (int answer = 0; answer < 50; answer++) {
+      served(View.SCAN, Read.Mode.UNCACHED, ok(second, 1), route);
+    }
   }
 }

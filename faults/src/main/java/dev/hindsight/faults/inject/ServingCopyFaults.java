@@ -1,0 +1,90 @@
+package dev.hindsight.faults.inject;
+
+import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.cluster.Decay;
+import dev.hindsight.faults.cluster.Links.Rule;
+import dev.hindsight.faults.cluster.NodeFolder;
+import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.load.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** What makes a gateway's serving copy old, damaged or lost. */
+record ServingCopyFaults(
+    Operator operator, Workload workload, Status status, SplittableRandom random) {
+  private static final Duration IN_USE = Duration.ofSeconds(8);
+
+  /** A gateway hears nothing while more is committed than the feed keeps, and perhaps a split. */
+  void missFeed() throws IOException, InterruptedException {
+    List<String> gateways = status.withRole("gateway");
+    int index = random.nextInt(gateways.size());
+    String gateway = gateways.get(index);
+    boolean pauses = random.nextBoolean();
+    Rule cut = Rule.block((from, to) -> from.equals(gateway) || to.equals(gateway));
+    Cluster cluster = operator.cluster();
+    operator.victims().add(gateway);
+    operator.log().accept(Fault.MISS_FEED.label() + " " + gateway + (pauses ? " paused" : " cut"));
+    if (pauses) {
+      cluster.pause(gateway, true);
+    } else {
+      cluster.links().add(cut);
+    }
+    try {
+      if (gateways.size() > 1) {
+        workload.transfers().overrunFeed((index + 1) % gateways.size());
+      }
+      if (random.nextBoolean() && !status.withRole("replica").contains(gateway)) {
+        new CopyChanges(operator, status, random).split();
+      }
+    } finally {
+      cluster.links().remove(cut);
+      cluster.pause(gateway, false);
+    }
+    Thread.sleep(IN_USE);
+  }
+
+  /**
+   * Damages or deletes the files of a running gateway's copy, while loads pass into it and another
+   * gateway restarts and asks for them. The first does not count as hit, since it may lose only
+   * time.
+   */
+  void spoil() throws IOException, InterruptedException {
+    List<String> gateways = Choices.shuffled(status.withRole("gateway"), random);
+    String gateway = gateways.getFirst();
+    Cluster cluster = operator.cluster();
+    NodeFolder copies = cluster.files(gateway).servingCopies();
+    boolean deletes = random.nextInt(3) == 0;
+    if (deletes) {
+      cluster.pause(gateway, true);
+      copies.empty();
+      cluster.pause(gateway, false);
+    }
+    Decay decay = new Decay(cluster, gateway, copies, random.split());
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<Map<String, Integer>> hits = thread.submit(decay::run);
+      try {
+        Thread.sleep(IN_USE);
+        if (gateways.size() > 1) {
+          operator.log().accept(Fault.RESTART.label() + " " + gateways.getLast());
+          operator.kill(gateways.getLast());
+          cluster.start(List.of(gateways.getLast()));
+          Nemesis.awaitReady(cluster);
+          Thread.sleep(IN_USE);
+        }
+      } finally {
+        decay.stop();
+      }
+      String detail = (deletes ? " deleted, and " : " ") + hits.get();
+      operator.log().accept(Fault.SPOIL_COPY.label() + " " + gateway + detail);
+    } catch (ExecutionException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+}
