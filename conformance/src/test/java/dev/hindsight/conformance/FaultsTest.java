@@ -25,6 +25,7 @@ class FaultsTest {
             "--shards=1",
             "--reads=30",
             "--writes=10",
+            "--clients=rights",
             "--faults=kill,pause,partition,empty-disk,crash-all",
             "--port=" + TestCluster.freePorts(),
             "--out=" + folder);
