@@ -8,28 +8,46 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a conditional update read, whichever stores it asked or skipped.
  *
  * @param version the snapshot that it read
+ * @param stores the mask of the stores in which it may have found something
  */
-public record ReadSet(long version, List<Entry> entries) {
+public record ReadSet(long version, List<Entry> entries, long stores) {
+  public static final long ALL_STORES = -1;
+
   /** Stands for every term. A term that really has this hash only widens its entry. */
   public static final long ANY = 0;
 
   /**
    * A read of which graphs there are, which only a new graph changes. No pattern has its hashes.
    */
-  public static final Entry GRAPH_NAMES = new Entry(1, 1, 1);
+  public static final Entry GRAPH_NAMES = new Entry(1, 1, 1, ANY);
 
-  /** The triples that match three {@code Term.hash} values, each of which may be {@link #ANY}. */
-  public record Entry(long predicate, long subject, long object) {
+  public ReadSet(long version, List<Entry> entries) {
+    this(version, entries, ALL_STORES);
+  }
+
+  /** The quads that match four {@code Term.hash} values, each of which may be {@link #ANY}. */
+  public record Entry(long predicate, long subject, long object, long graph) {
     /** Null stands for any term. */
     public static Entry of(
         @Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
-      return new Entry(hash(predicate), hash(subject), hash(object));
+      return new Entry(hash(predicate), hash(subject), hash(object), ANY);
+    }
+
+    /** The same in one graph, or in any for null. */
+    public Entry in(@Nullable Term name) {
+      return new Entry(predicate, subject, object, hash(name));
+    }
+
+    /** The same for any subject and object. */
+    public Entry widened() {
+      return new Entry(predicate, ANY, ANY, graph);
     }
 
     private static long hash(@Nullable Term term) {
@@ -40,39 +58,71 @@ public record ReadSet(long version, List<Entry> entries) {
   /** A test of whether a write may have changed what was read. Making it costs; keep it. */
   public Predicate<CommitRecord> overlap() {
     Set<Entry> exact = new HashSet<>(entries);
-    Set<Long> predicates = entries.stream().map(Entry::predicate).collect(Collectors.toSet());
-    return record -> {
-      for (CommitRecord.Effect effect : record.effects()) {
-        long predicate = effect.predicate().hash();
-        if ((predicates.contains(predicate) && overlaps(exact, predicate, effect))
-            || (predicates.contains(ANY) && overlaps(exact, ANY, effect))) {
-          return true;
-        }
-      }
-      return record.wholeStores() != 0 && !entries.isEmpty();
-    };
+    Set<Entry> wide = entries.stream().map(Entry::widened).collect(Collectors.toSet());
+    Set<Long> graphs = entries.stream().map(Entry::graph).collect(Collectors.toSet());
+    return record ->
+        record.isVague()
+            ? !entries.isEmpty()
+            : LongStream.concat(
+                    LongStream.of(ANY),
+                    record.graphs().stream().mapToLong(home -> home.graph().hash()))
+                .filter(graphs::contains)
+                .anyMatch(
+                    graph ->
+                        (record.wholeStores() & stores) != 0
+                            || record.effects().stream()
+                                // Nothing that was read can be deleted from a store where nothing
+                                // was found.
+                                .filter(
+                                    effect ->
+                                        effect.inserts() || (stores >>> effect.store() & 1) != 0)
+                                .anyMatch(
+                                    effect ->
+                                        LongStream.of(effect.predicate().hash(), ANY)
+                                            .mapToObj(
+                                                predicate -> new Entry(predicate, ANY, ANY, graph))
+                                            .anyMatch(
+                                                whole ->
+                                                    wide.contains(whole)
+                                                        && overlaps(exact, whole, effect))));
   }
 
-  private static boolean overlaps(Set<Entry> entries, long predicate, CommitRecord.Effect effect) {
+  private static boolean overlaps(Set<Entry> entries, Entry whole, CommitRecord.Effect effect) {
     List<CommitRecord.Key> keys = effect.keys();
     return keys == null
-        || entries.contains(new Entry(predicate, ANY, ANY))
+        || entries.contains(whole)
         || keys.stream()
             .anyMatch(
                 key ->
-                    entries.contains(new Entry(predicate, key.subject(), ANY))
-                        || entries.contains(new Entry(predicate, ANY, key.object()))
-                        || entries.contains(new Entry(predicate, key.subject(), key.object())));
+                    entries.contains(new Entry(whole.predicate, key.subject(), ANY, whole.graph))
+                        || entries.contains(
+                            new Entry(whole.predicate, ANY, key.object(), whole.graph))
+                        || entries.contains(
+                            new Entry(whole.predicate, key.subject(), key.object(), whole.graph)));
   }
 
   public void encode(Encoder out) {
     out.number(version)
+        .fixed(stores)
         .list(
             entries,
-            (_, entry) -> out.fixed(entry.predicate).fixed(entry.subject).fixed(entry.object));
+            (_, entry) ->
+                out.fixed(entry.predicate)
+                    .fixed(entry.subject)
+                    .fixed(entry.object)
+                    .fixed(entry.graph));
   }
 
   public static ReadSet decode(Decoder in) {
-    return new ReadSet(in.number(), in.list(_ -> new Entry(in.fixed(), in.fixed(), in.fixed())));
+    long version = in.number();
+    long stores = in.fixed();
+    return new ReadSet(
+        version, in.list(_ -> new Entry(in.fixed(), in.fixed(), in.fixed(), in.fixed())), stores);
+  }
+
+  /** Reads the first stored form, which names no graph and no store. */
+  public static ReadSet decodeFirstForm(Decoder in) {
+    return new ReadSet(
+        in.number(), in.list(_ -> new Entry(in.fixed(), in.fixed(), in.fixed(), ANY)));
   }
 }

@@ -288,14 +288,15 @@ public final class BulkLoad {
    * {@link Writer#write}, and cleans up either way.
    */
   public CompletableFuture<Long> commit() {
-    return commit(rest.idempotencyKey(), Integer.MAX_VALUE);
+    return commit(rest, Integer.MAX_VALUE);
   }
 
   /**
-   * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The key
-   * replaces the one that the load began with, so that it can cover the content.
+   * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The write
+   * replaces the one that the load began with, and must give graphs the same homes. So its key can
+   * cover the content.
    */
-  public CompletableFuture<Long> commit(String idempotencyKey, long limitMillis) {
+  public CompletableFuture<Long> commit(Write last, long limitMillis) {
     long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
     uploads.insistUntil(endMillis);
     if (!ending.compareAndSet(false, true)) {
@@ -311,7 +312,7 @@ public final class BulkLoad {
         .thenCompose(
             addition ->
                 committer.commit(
-                    rest.withIdempotencyKey(idempotencyKey),
+                    last,
                     addition,
                     Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),

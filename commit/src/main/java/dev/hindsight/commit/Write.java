@@ -47,7 +47,7 @@ public record Write(
     return new Write(clearedGraphs, deletes, inserts, homes, newGraphStore, reads, key);
   }
 
-  Write withoutQuads() {
+  public Write withoutQuads() {
     return new Write(
         clearedGraphs, List.of(), List.of(), homes, newGraphStore, reads, idempotencyKey);
   }

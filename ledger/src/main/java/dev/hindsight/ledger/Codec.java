@@ -91,7 +91,7 @@ final class Codec {
   private static void commit(Encoder out, Command.Commit commit) {
     commit.record().encode(out);
     ReadSet reads = commit.reads();
-    out.number(commit.epoch()).list(commit.holders(), Codec::holder).bool(reads != null);
+    out.number(commit.epoch()).list(commit.holders(), Codec::holder).number(reads == null ? 0 : 2);
     if (reads != null) {
       reads.encode(out);
     }
@@ -103,7 +103,11 @@ final class Codec {
         CommitRecord.decode(in).carrying(carried),
         in.number(),
         in.list(Codec::holder),
-        in.bool() ? ReadSet.decode(in) : null,
+        switch (in.below(3)) {
+          case 0 -> null;
+          case 1 -> ReadSet.decodeFirstForm(in);
+          default -> ReadSet.decode(in);
+        },
         in.string(),
         in.list(Decoder::term));
   }

@@ -42,11 +42,12 @@ final class RecentWrites {
     while (weight > WINDOW_WEIGHT) {
       Written oldest = window.removeFirst();
       weight -= oldest.weight;
-      forgottenThrough = oldest.version;
+      forgottenThrough = Math.max(forgottenThrough, oldest.version);
     }
   }
 
   void changeEverything(long version) {
+    forgottenThrough = version;
     everythingChanged = version;
   }
 
@@ -59,15 +60,17 @@ final class RecentWrites {
         && reads.entries().contains(ReadSet.GRAPH_NAMES)) {
       return true;
     }
-    if (everythingChanged > reads.version()) {
+    boolean cleared = everythingChanged > reads.version();
+    if (cleared && reads.stores() == ReadSet.ALL_STORES) {
       return !reads.entries().isEmpty();
     }
-    if (reads.entries().stream()
-        .filter(entry -> !entry.equals(ReadSet.GRAPH_NAMES))
-        .allMatch(
-            entry ->
-                entry.predicate() != ReadSet.ANY
-                    && changedByPredicate[bucket(entry.predicate())] <= reads.version())) {
+    if (!cleared
+        && reads.entries().stream()
+            .filter(entry -> !entry.equals(ReadSet.GRAPH_NAMES))
+            .allMatch(
+                entry ->
+                    entry.predicate() != ReadSet.ANY
+                        && changedByPredicate[bucket(entry.predicate())] <= reads.version())) {
       return false;
     }
     if (reads.version() < forgottenThrough) {

@@ -200,8 +200,8 @@ class LedgerStateTest {
   void anEarlierVersionsLogIsReplayedWholeAndItsPredicatesStayWritable() {
     assertCommitted(state.execute(write()));
     for (int number = 0; number < 4; number++) {
-      byte[] logged = Codec.command(new Encoder(), newGraph(number)).toBytes();
-      logged[0] = 0;
+      byte[] logged =
+          Codec.command(new Encoder(), new Command.EarlierCommit(newGraph(number))).toBytes();
       assertCommitted(state.execute(Codec.command(new Decoder(logged))));
     }
 

@@ -2,6 +2,7 @@ package dev.hindsight.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -11,9 +12,15 @@ import dev.hindsight.engine.Run;
 import dev.hindsight.engine.Sink;
 import dev.hindsight.engine.Table;
 import dev.hindsight.engine.TupleSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches quads as an update in progress sees them: those stored, less what it has deleted, and
@@ -54,18 +61,44 @@ record OverlayOperator(Operator stored, int[] quad, boolean named, int origin) i
                                   terms.term(places[3][row]))))
                   .pushTo(once);
             })
-        && run.local(this, () -> inserted(query, transaction, terms)).join(run, numbered, once);
+        && inserted(run, transaction, input).join(run, numbered, once);
   }
 
-  private Table inserted(Query query, Transaction transaction, Terms terms) {
-    List<Term> graphs = named ? query.dataset().namedGraphs() : query.dataset().defaultGraphs();
-    List<Quad> quads =
-        transaction.inserted().stream()
-            .filter(each -> graphs == null || graphs.contains(each.graph()))
-            .toList();
+  /** The inserted quads that some row may match. */
+  private Table inserted(Run run, Transaction transaction, Batch input) {
+    Terms terms = run.terms();
+    Dataset dataset = ((QueryRun) run).query().dataset();
+    List<Term> graphs = named ? dataset.namedGraphs() : dataset.defaultGraphs();
+    Set<Collection<Quad>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Quad> quads = new LinkedHashSet<>();
+    for (int row = 0; row < input.size(); row++) {
+      @Nullable Term[] pattern = new Term[3];
+      for (int place = 0; place < pattern.length; place++) {
+        int id = input.value(quad[place], row);
+        pattern[place] = id == Terms.UNBOUND ? null : terms.term(id);
+      }
+      Collection<Quad> candidates = transaction.inserted(pattern[0], pattern[1], pattern[2]);
+      if (seen.add(candidates)) {
+        for (Quad candidate : candidates) {
+          if (graphs == null || graphs.contains(candidate.graph())) {
+            quads.add(candidate);
+          }
+          run.passed(1);
+        }
+      }
+    }
     int[][] columns =
         Stream.<Function<Quad, Term>>of(Quad::subject, Quad::predicate, Quad::object, Quad::graph)
-            .map(place -> quads.stream().map(place).mapToInt(terms::intern).toArray())
+            .map(
+                place ->
+                    quads.stream()
+                        .map(place)
+                        .mapToInt(
+                            term -> {
+                              run.passed(1);
+                              return terms.intern(term);
+                            })
+                        .toArray())
             .toArray(int[][]::new);
     Table table = new Table(quad);
     table.addAll(columns, quads.size());

@@ -7,6 +7,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Slice;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * another store that is asked says all that it would.
  */
 final class Router {
+  /** An update that reads more graphs than this at once is taken to read all. */
+  private static final int MOST_GRAPHS_NOTED = 16;
+
   /** The keys that go to one shard, by their numbers. */
   record Target(Shard shard, int[] keys) {}
 
@@ -93,8 +97,8 @@ final class Router {
                   layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst(),
                   IntStream.range(first, keys.size()).toArray()));
     }
-    candidates &=
-        homes(catalog, pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs());
+    List<Term> within = pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs();
+    candidates &= homes(catalog, within);
     Place subjects = place(run, pattern.subject(), keys);
     Place objects = place(run, pattern.object(), keys);
     Place predicates =
@@ -114,10 +118,19 @@ final class Router {
     for (int i = 0; i < masks.length; i++) {
       int predicate = predicates.id(first + i);
       if (transaction != null) {
-        transaction.read(
-            termOf(run, subjects.id(first + i)),
-            predicate == Terms.UNBOUND ? pattern.fixedPredicate() : run.term(predicate),
-            termOf(run, objects.id(first + i)));
+        ReadSet.Entry read =
+            ReadSet.Entry.of(
+                termOf(run, subjects.id(first + i)),
+                predicate == Terms.UNBOUND ? pattern.fixedPredicate() : run.term(predicate),
+                termOf(run, objects.id(first + i)));
+        Term graph = termOf(run, graphs.id(first + i));
+        if (graph != null || within == null || within.size() > MOST_GRAPHS_NOTED) {
+          transaction.read(read.in(graph), masks[i]);
+        } else {
+          for (Term each : within) {
+            transaction.read(read.in(each), masks[i]);
+          }
+        }
       }
       if (footprint != null) {
         footprint.add(

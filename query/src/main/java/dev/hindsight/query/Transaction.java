@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.util.Collection;
@@ -16,9 +17,14 @@ public interface Transaction {
   /** The quads inserted and not deleted since. */
   Collection<Quad> inserted();
 
+  /** Those of them that may match a pattern in which null is any term. */
+  Collection<Quad> inserted(
+      @Nullable Term subject, @Nullable Term predicate, @Nullable Term object);
+
   /**
-   * Hears of each pattern that the answer depends on, in whatever store. Null is any term. Repeats
-   * are possible.
+   * Hears of each pattern that the answer depends on, in whatever store. Repeats are possible.
+   *
+   * @param stores the mask of the stores that may have a match now
    */
-  void read(@Nullable Term subject, @Nullable Term predicate, @Nullable Term object);
+  void read(ReadSet.Entry pattern, long stores);
 }

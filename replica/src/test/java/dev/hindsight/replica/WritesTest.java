@@ -100,7 +100,8 @@ class WritesTest {
     assertEquals(ErrorCode.WRITE_NOT_APPLIED, failureOf(insert(quads(RIGHT, 0, 1))));
     assertEquals(
         ErrorCode.WRITE_NOT_APPLIED,
-        assertThrows(HindsightException.class, () -> Fiber.await(load.commit("", 10_000))).code());
+        assertThrows(HindsightException.class, () -> Fiber.await(load.commit(Write.EMPTY, 10_000)))
+            .code());
     assertEquals(2, cluster.ledger.turnedAway.size());
     assertContent(List.of());
   }
@@ -199,7 +200,7 @@ class WritesTest {
     cluster.stop("b");
 
     HindsightException failure =
-        assertThrows(HindsightException.class, () -> Fiber.await(load.commit("", 100)));
+        assertThrows(HindsightException.class, () -> Fiber.await(load.commit(Write.EMPTY, 100)));
 
     assertEquals(ErrorCode.WRITE_NOT_APPLIED, failure.code());
     assertTrue(failure.getMessage().contains("store right"), failure.getMessage());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ final class StackCursor implements ShardView.Cursor {
   private int wantedSubject;
   private int wantedPredicate;
   private int wantedObject;
+
+  /** While layers are counted from the newest down, the triples that those so far mention. */
+  private @Nullable SeenTriples seen;
 
   private int checkedGraph;
   private boolean checkedGraphCounts;
@@ -235,6 +239,9 @@ final class StackCursor implements ShardView.Cursor {
         checkedGraph = rowGraph;
         checkedGraphCounts = counts(level, rowGraph);
       }
+      if (seen != null && rows.deleted) {
+        seen.add(link.id(rows.subject), link.id(rows.predicate), link.id(rows.object));
+      }
       if (rows.deleted || !checkedGraphCounts) {
         continue;
       }
@@ -250,7 +257,9 @@ final class StackCursor implements ShardView.Cursor {
                   ? rowSubject == subject && rowObject == object && rowPredicate == predicate
                   : firstHeldGraph(position, rowSubject, rowPredicate, rowObject) != rowGraph);
       if (!repeated
-          && !(isContested(rowSubject, rowObject)
+          && !((seen == null
+                  ? isContested(rowSubject, rowObject)
+                  : seen.add(rowSubject, rowPredicate, rowObject))
               && isHidden(position, rowSubject, rowPredicate, rowObject, rowGraph))) {
         subject = rowSubject;
         predicate = rowPredicate;
@@ -354,6 +363,9 @@ final class StackCursor implements ShardView.Cursor {
 
   @Override
   public long skipAll() {
+    if (!started && position < activeCount && !copying && canCountDownward()) {
+      return countDownward();
+    }
     long count = 0;
     for (; position < activeCount; enter(position + 1)) {
       if (copying) {
@@ -366,6 +378,33 @@ final class StackCursor implements ShardView.Cursor {
         }
       }
     }
+    return count;
+  }
+
+  private boolean canCountDownward() {
+    return position < activeCount - 1
+        && Arrays.stream(active, 0, activeCount).noneMatch(this::isSubtracted)
+        && !isWorthCorrecting();
+  }
+
+  /**
+   * The segments of a load share most of their terms, so each row would be looked up in every newer
+   * one. From the newest down, a filter says of nearly all rows that no newer layer has them.
+   */
+  private long countDownward() {
+    seen = new SeenTriples(IntStream.range(position, activeCount).mapToLong(this::rowCount).sum());
+    long count = 0;
+    try {
+      for (int place = activeCount - 1, oldest = position; place >= oldest; place--) {
+        enter(place);
+        while (position == place && advance()) {
+          count++;
+        }
+      }
+    } finally {
+      seen = null;
+    }
+    position = activeCount;
     return count;
   }
 

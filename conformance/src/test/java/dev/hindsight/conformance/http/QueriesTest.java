@@ -12,8 +12,10 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -192,5 +194,32 @@ class QueriesTest extends OnSmallCluster {
     assertEquals(
         "400 LIMIT_EXCEEDED",
         client.send("POST", "/sparql", "application/sparql-query", groups).problem());
+  }
+
+  @Test
+  void readersThatReadNothingHoldUpNoHeavyQuery() throws IOException {
+    load("a", numbered(3000));
+    String pairs =
+        "/sparql?cache=off&query=" + Client.encode("SELECT * { ?a <urn:p> ?b . ?c <urn:p> ?d }");
+    List<InputStream> unread = new ArrayList<>();
+    try {
+      for (int i = 0; i < 5; i++) {
+        unread.add(
+            Client.HTTP
+                .sendAsync(
+                    client.request("GET", pairs, new byte[0]),
+                    HttpResponse.BodyHandlers.ofInputStream())
+                .orTimeout(60, TimeUnit.SECONDS)
+                .join()
+                .body());
+      }
+      for (InputStream answer : unread) {
+        assertEquals(8 << 20, answer.readNBytes(8 << 20).length);
+      }
+    } finally {
+      for (InputStream answer : unread) {
+        answer.close();
+      }
+    }
   }
 }

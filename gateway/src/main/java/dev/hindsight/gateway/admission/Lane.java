@@ -54,6 +54,9 @@ public final class Lane {
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int LEAST_ROOM = 8;
 
+  /** Each that stands aside still has its buffers and cursors. */
+  private static final int MOST_ASIDE = 256;
+
   /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
   private static final int FLOOD_PER_SERVED = 3;
 
@@ -134,6 +137,19 @@ public final class Lane {
       return size.sheds();
     }
 
+    /** Lets another request have the place during a wait that takes no work. */
+    public void standAside(Runnable wait) {
+      boolean stood = stepAside(this);
+      admitWaiting();
+      try {
+        wait.run();
+      } finally {
+        if (stood) {
+          stepBack(this);
+        }
+      }
+    }
+
     /** Gives up the place, whether running or waiting. */
     public void leave() {
       count(this);
@@ -157,6 +173,7 @@ public final class Lane {
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
   private int slow;
+  private int aside;
   private int waiting;
   private long queuedSinceNanos;
   private long sheddingUntilNanos;
@@ -376,6 +393,18 @@ public final class Lane {
       case GONE -> {}
     }
     ticket.state = State.GONE;
+  }
+
+  private synchronized boolean stepAside(Ticket ticket) {
+    boolean may = aside < MOST_ASIDE && running.remove(ticket);
+    aside += may ? 1 : 0;
+    return may;
+  }
+
+  /** It does not queue again, since replicas would give up its cursors. Newcomers wait instead. */
+  private synchronized void stepBack(Ticket ticket) {
+    aside--;
+    running.add(ticket);
   }
 
   private void admitWaiting() {

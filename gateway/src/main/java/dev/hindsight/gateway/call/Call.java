@@ -208,6 +208,7 @@ public final class Call implements AutoCloseable {
     heavy = true;
     // In this order, or it would wait for a long fiber's turn in a light query's place.
     boolean waited = moveTo(lane(Admission.Kind.HEAVY));
+    exchange.response().whenStalled(requireNonNull(ticket)::standAside);
     Fiber.becomeLong();
     return waited;
   }

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * is noticed, and stops only when too much input is waiting.
  */
 final class Connection extends ChannelDuplexHandler {
+  /** A client that takes nothing for this long is slow, and not just behind. */
+  private static final long STALL_MILLIS = 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int IDLE_MINUTES = 30;
   private static final int LINGER_SECONDS = 30;
@@ -216,12 +219,15 @@ final class Connection extends ChannelDuplexHandler {
   }
 
   /** Waits until the client has taken enough of the response, or until {@link #wakeWriter}. */
-  void awaitWritable() {
+  void awaitWritable(Consumer<Runnable> stalled) {
     if (!channel.isWritable() && channel.isActive()) {
       quietMinutes = 0;
       CompletableFuture<Void> waiting = new CompletableFuture<>();
       writable = waiting;
-      Fiber.await(waiting);
+      Fiber.await(waiting.copy().completeOnTimeout(null, STALL_MILLIS, TimeUnit.MILLISECONDS));
+      if (!waiting.isDone()) {
+        stalled.accept(() -> Fiber.await(waiting));
+      }
     }
   }
 

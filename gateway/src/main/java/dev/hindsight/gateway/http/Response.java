@@ -25,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Response {
   private State state = State.UNSENT;
 
   private boolean continued;
+  private Consumer<Runnable> stalled = Runnable::run;
   private @Nullable Gzip gzip;
   private @Nullable HeldAnswer held;
 
@@ -65,6 +67,11 @@ public final class Response {
 
   public @Nullable String header(CharSequence name) {
     return headers.get(name);
+  }
+
+  /** Sets what runs each wait for a slow client. */
+  public void whenStalled(Consumer<Runnable> waiter) {
+    stalled = waiter;
   }
 
   /** Whether a part has been given, which only a failure can take back. */
@@ -110,7 +117,7 @@ public final class Response {
 
   private void stream(ByteBuf part) {
     channel.writeAndFlush(new DefaultHttpContent(part), channel.voidPromise());
-    connection.awaitWritable();
+    connection.awaitWritable(stalled);
   }
 
   private void hold(byte[] bytes, int length, boolean last) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.BulkLoad;
 import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -39,6 +40,7 @@ public final class Commits {
 
   private final Call call;
   private final Store store;
+  private final RightOfWay rightOfWay;
   private String key;
 
   /**
@@ -48,6 +50,7 @@ public final class Commits {
    */
   public Commits(Call call, Supplier<String> content) {
     this.call = call;
+    rightOfWay = new RightOfWay(call);
     call.rights().require(call.rights().write() != 0, "write");
     String named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
@@ -120,8 +123,8 @@ public final class Commits {
     }
   }
 
-  String key() {
-    return key;
+  RightOfWay rightOfWay() {
+    return rightOfWay;
   }
 
   Write prepare(Write write) {
@@ -132,7 +135,7 @@ public final class Commits {
    * Checks the caller's right to each graph. New ones are tied to the store that was checked, in
    * case another write gives them a home first.
    */
-  Write authorize(Write write, Supplier<Stream<Term>> graphs) {
+  private Write authorize(Write write, Supplier<Stream<Term>> graphs) {
     Rights rights = call.rights();
     if (rights.write() == Rights.ALL) {
       return write;
@@ -163,13 +166,21 @@ public final class Commits {
                     Stream.concat(write.deletes().stream(), write.inserts().stream())
                         .map(Quad::graph)));
     RequestEvents.note(write, call.exchange());
+    rightOfWay.give(allowed);
     return decide(() -> call.backend().writer().write(allowed));
+  }
+
+  /** The same for a load into some graphs, and what goes with it. */
+  long commit(BulkLoad load, Write rest, Set<Term> graphs) {
+    authorize(rest, graphs::stream);
+    rightOfWay.give(null);
+    return decide(() -> load.commit(prepare(rest), call.deadline().remainingMillis()));
   }
 
   /**
    * Starts a commit and waits for its end, even a little past the deadline, to know the outcome.
    */
-  long decide(Supplier<CompletableFuture<Long>> commit) {
+  private long decide(Supplier<CompletableFuture<Long>> commit) {
     Exchange exchange = call.exchange();
     exchange.check();
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);

@@ -91,10 +91,8 @@ final class Intake {
       call.renewCatalog();
     }
     if (bulk != null) {
-      commits.authorize(rest, checkedGraphs::stream);
       RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
-      BulkLoad load = bulk;
-      return commits.decide(() -> load.commit(commits.key(), call.deadline().remainingMillis()));
+      return commits.commit(bulk, rest, checkedGraphs);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(

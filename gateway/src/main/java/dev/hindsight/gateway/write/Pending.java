@@ -8,6 +8,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Transaction;
+import dev.hindsight.wire.Fiber;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,22 +28,23 @@ final class Pending implements Transaction, AutoCloseable {
   /**
    * Past this many, reads are recorded by predicate alone, and past as many again, as everything.
    */
-  private static final int MAX_READS = 2000;
+  private static final int MAX_READS = 20_000;
 
   /** What all updates in this process hold. */
   private static final AtomicLong HELD_BYTES = new AtomicLong();
 
   private final Set<Term> cleared = new LinkedHashSet<>();
   private final Set<Quad> deletes = new LinkedHashSet<>();
-  private final Set<Quad> inserts = new LinkedHashSet<>();
+  private final QuadSet inserts = new QuadSet();
   private final Map<Term, String> homes = new HashMap<>();
   private final Set<ReadSet.Entry> reads = new LinkedHashSet<>();
+  private long storesRead;
   private long usedBytes;
   private long chargedBytes;
 
   @Override
   public boolean hasChanges() {
-    return !(cleared.isEmpty() && deletes.isEmpty() && inserts.isEmpty());
+    return !(cleared.isEmpty() && deletes.isEmpty() && inserts.all().isEmpty());
   }
 
   @Override
@@ -52,15 +54,35 @@ final class Pending implements Transaction, AutoCloseable {
 
   @Override
   public Collection<Quad> inserted() {
-    return inserts;
+    return inserts.all();
   }
 
   @Override
-  public void read(@Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
+  public Collection<Quad> inserted(
+      @Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
+    if (subject != null) {
+      return inserts.with(QuadSet.Place.SUBJECT, subject);
+    }
+    if (object != null) {
+      return inserts.with(QuadSet.Place.OBJECT, object);
+    }
+    return predicate == null ? inserts.all() : inserts.with(QuadSet.Place.PREDICATE, predicate);
+  }
+
+  @Override
+  public void read(ReadSet.Entry pattern, long stores) {
+    storesRead |= stores;
     reads.add(
         reads.size() < MAX_READS
-            ? ReadSet.Entry.of(subject, predicate, object)
-            : ReadSet.Entry.of(null, reads.size() < 2 * MAX_READS ? predicate : null, null));
+            ? pattern
+            : reads.size() < 2 * MAX_READS
+                ? pattern.widened()
+                : ReadSet.Entry.of(null, null, null));
+  }
+
+  /** What it has read, as of a version. */
+  ReadSet readSet(long version) {
+    return new ReadSet(version, List.copyOf(reads), storesRead);
   }
 
   void readGraphNames() {
@@ -89,7 +111,7 @@ final class Pending implements Transaction, AutoCloseable {
       if (usedBytes > MAX_BYTES) {
         throw new HindsightException(
             ErrorCode.MEMORY_LIMIT,
-            "the update's changes are over the limit of %d MiB; split it, or use a bulk load"
+            "the changes of all but the last of the update's operations are over the limit of %d MiB; split it"
                 .formatted(MAX_BYTES >> 20));
       }
       if (held > MAX_BYTES) {
@@ -97,6 +119,15 @@ final class Pending implements Transaction, AutoCloseable {
       }
     }
     return quad;
+  }
+
+  /** What is held now. {@link #release} returns to it, once later quads have been passed on. */
+  long held() {
+    return usedBytes;
+  }
+
+  void release(long held) {
+    usedBytes = held;
   }
 
   void insert(Quad quad) {
@@ -111,19 +142,25 @@ final class Pending implements Transaction, AutoCloseable {
   }
 
   void clear(Set<Term> graphs) {
-    cleared.addAll(graphs);
-    deletes.removeIf(quad -> graphs.contains(quad.graph()));
-    inserts.removeIf(quad -> graphs.contains(quad.graph()));
+    for (Term graph : graphs) {
+      cleared.add(graph);
+      List.copyOf(inserts.with(QuadSet.Place.GRAPH, graph)).forEach(inserts::remove);
+      Fiber.breathe();
+    }
   }
 
   void assign(Term graph, Store store) {
     homes.put(graph, store.name());
   }
 
+  Map<Term, String> homes() {
+    return homes;
+  }
+
   Write toWrite(LongSupplier readVersion) {
-    return Write.of(List.copyOf(cleared), List.copyOf(deletes), List.copyOf(inserts))
+    return Write.of(List.copyOf(cleared), List.copyOf(deletes), List.copyOf(inserts.all()))
         .withHomes(homes)
-        .withReads(hasRead() ? new ReadSet(readVersion.getAsLong(), List.copyOf(reads)) : null);
+        .withReads(hasRead() ? readSet(readVersion.getAsLong()) : null);
   }
 
   @Override

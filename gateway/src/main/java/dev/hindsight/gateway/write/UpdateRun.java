@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
@@ -55,6 +57,10 @@ import org.jspecify.annotations.Nullable;
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
 final class UpdateRun {
   private static final int QUADS_PER_SLICE = 2048;
+
+  /** The last operation holds no more than this before its changes overflow. */
+  private static final long HELD_BYTES = 16 << 20;
+
   private static final String ACCEPT =
       Stream.of(Syntax.values()).map(Syntax::mediaType).collect(Collectors.joining(", "));
 
@@ -62,10 +68,13 @@ final class UpdateRun {
   private final Store store;
   private final Pending pending;
   private final Lookups lookups;
+  private final Overflow overflow;
+  private boolean last;
   private int handled;
 
-  UpdateRun(Call call, Store store, Pending pending) {
+  UpdateRun(Call call, Store store, Pending pending, Overflow overflow) {
     this.call = call;
+    this.overflow = overflow;
     this.store = store;
     this.pending = pending;
     lookups = new Lookups(call, pending);
@@ -83,7 +92,8 @@ final class UpdateRun {
     }
   }
 
-  void apply(Update operation) {
+  void apply(Update operation, boolean isLast) {
+    last = isLast;
     Fiber.breathe();
     call.exchange().check();
     switch (operation) {
@@ -112,6 +122,10 @@ final class UpdateRun {
   }
 
   private void insert(List<Quad> quads) {
+    placed(quads, pending::insert);
+  }
+
+  private void placed(Collection<Quad> quads, Consumer<Quad> sink) {
     Slice slice = new Slice();
     for (Quad quad : quads) {
       Quad placed = Template.NO_GRAPH.equals(quad.graph()) ? moved(quad, store.graph()) : quad;
@@ -121,18 +135,27 @@ final class UpdateRun {
           throw new HindsightException(ErrorCode.BAD_DATA, problem);
         }
       }
-      pending.insert(placed);
+      sink.accept(placed);
+      pace();
+    }
+  }
+
+  private void delete(List<Quad> quads) {
+    for (Quad quad : located(quads)) {
+      pending.delete(quad);
       pace();
     }
   }
 
   /** A triple with no graph goes from every graph that the caller can see it in. */
-  private void delete(List<Quad> quads) {
+  private List<Quad> located(Collection<Quad> quads) {
     Map<Term, Set<List<Term>>> anywhere = new LinkedHashMap<>();
     List<Quad> found = new ArrayList<>();
     for (Quad quad : quads) {
       if (Template.NO_GRAPH.equals(quad.graph())) {
-        pending.read(quad.subject(), quad.predicate(), quad.object());
+        pending.read(
+            ReadSet.Entry.of(quad.subject(), quad.predicate(), quad.object()),
+            call.catalog().summary().stores(quad.predicate()));
         anywhere
             .computeIfAbsent(quad.predicate(), _ -> new LinkedHashSet<>())
             .add(List.of(quad.subject(), quad.object()));
@@ -145,10 +168,7 @@ final class UpdateRun {
     anywhere.forEach(
         (predicate, pairs) ->
             exact.quadsOf(predicate, List.copyOf(pairs), quad -> found.add(pending.hold(quad))));
-    for (Quad quad : found) {
-      pending.delete(quad);
-      pace();
-    }
+    return found;
   }
 
   private void pace() {
@@ -164,22 +184,60 @@ final class UpdateRun {
     List<String> variables = new ArrayList<>();
     Template deleted = new Template(modify.getDeleteQuads(), usualGraph, variables);
     Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
-    Set<Quad> deletes = new LinkedHashSet<>();
-    Set<Quad> inserts = new LinkedHashSet<>();
+    Found found = new Found();
     lookups.select(
         Queries.select(modify.getWherePattern(), variables),
         datasetOf(modify),
         solution -> {
-          deleted.fill(solution, quad -> gather(deletes, quad));
-          inserted.fill(solution, quad -> gather(inserts, quad));
+          deleted.fill(solution, found::delete);
+          inserted.fill(solution, found::insert);
         });
-    delete(List.copyOf(deletes));
-    insert(List.copyOf(inserts));
+    found.apply();
   }
 
-  private void gather(Set<Quad> quads, Quad quad) {
-    if (quads.add(quad)) {
-      pending.hold(quad);
+  /** What one operation has found to change. None of it shows until its reading is over. */
+  private final class Found {
+    private final Set<Quad> deletes = new LinkedHashSet<>();
+    private final Set<Quad> inserts = new LinkedHashSet<>();
+    private final long heldBefore = pending.held();
+
+    void delete(Quad quad) {
+      gather(deletes, quad);
+    }
+
+    void insert(Quad quad) {
+      gather(inserts, quad);
+    }
+
+    private void gather(Set<Quad> quads, Quad quad) {
+      if (quads.add(quad)) {
+        pending.hold(quad);
+      }
+      if (last && pending.held() - heldBefore > HELD_BYTES) {
+        overflow();
+      }
+    }
+
+    boolean isEmpty() {
+      return deletes.isEmpty() && inserts.isEmpty() && !overflow.hasBegun();
+    }
+
+    private void overflow() {
+      List<Quad> placed = new ArrayList<>();
+      placed(inserts, placed::add);
+      overflow.add(located(deletes), placed);
+      deletes.clear();
+      inserts.clear();
+      pending.release(heldBefore);
+    }
+
+    void apply() {
+      if (overflow.hasBegun()) {
+        overflow();
+      } else {
+        UpdateRun.this.delete(List.copyOf(deletes));
+        placed(inserts, pending::insert);
+      }
     }
   }
 
@@ -272,18 +330,17 @@ final class UpdateRun {
     if (source.equals(target)) {
       return;
     }
-    List<Quad> copies = new ArrayList<>();
+    Found copies = new Found();
     lookups.select(
         Lookups.allTriples(),
         Lookups.only(source),
         row ->
-            copies.add(
-                pending.hold(
-                    new Quad(
-                        requireNonNull(row[0]),
-                        requireNonNull(row[1]),
-                        requireNonNull(row[2]),
-                        target))));
+            copies.insert(
+                new Quad(
+                    requireNonNull(row[0]),
+                    requireNonNull(row[1]),
+                    requireNonNull(row[2]),
+                    target)));
     if (copies.isEmpty() && !transfer.getSrc().isDefault()) {
       if (transfer.isSilent()) {
         return;
@@ -293,7 +350,7 @@ final class UpdateRun {
     if (!(transfer instanceof UpdateAdd)) {
       pending.clear(transfer instanceof UpdateMove ? Set.of(source, target) : Set.of(target));
     }
-    insert(copies);
+    copies.apply();
   }
 
   private void load(UpdateLoad load) {
@@ -364,6 +421,12 @@ final class UpdateRun {
     }
 
     @Override
-    public void read(@Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {}
+    public Collection<Quad> inserted(
+        @Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
+      return pending.inserted(subject, predicate, object);
+    }
+
+    @Override
+    public void read(ReadSet.Entry pattern, long stores) {}
   }
 }

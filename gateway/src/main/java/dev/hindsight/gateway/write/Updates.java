@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Seniority;
@@ -20,13 +22,18 @@ public final class Updates {
   private static final int MAX_ATTEMPTS = 30;
   private static final long MAX_BACK_OFF_MICROS = 50_000;
 
+  /** After losing so often, or so much work, an update claims the right of way. */
+  private static final int PATIENT_ATTEMPTS = 15;
+
+  private static final long PATIENT_NANOS = 500_000_000;
+
   private Updates() {}
 
   /** Returns the version written. */
   public static long run(Call call, String text) {
     Commits commits = new Commits(call, () -> text + targetOf(call));
     Consumer<UpdateRun> operations = call.parse(text, () -> parse(text));
-    try {
+    try (RightOfWay _ = commits.rightOfWay()) {
       return commits.unlessRepeated(() -> attempt(call, commits, operations));
     } finally {
       call.backend().admission().seniority().withdraw(call);
@@ -42,11 +49,16 @@ public final class Updates {
 
   private static long attempt(Call call, Commits commits, Consumer<UpdateRun> operations) {
     Seniority seniority = call.backend().admission().seniority();
+    long quickestNanos = Long.MAX_VALUE;
     for (int attempt = 1; ; attempt++) {
+      long beganNanos = System.nanoTime();
+      ReadSet reads;
       int contentionKey;
       Seniority.Claim claim;
-      try (Pending pending = new Pending()) {
-        operations.accept(new UpdateRun(call, commits.store(), pending));
+      try (Pending pending = new Pending();
+          Overflow overflow = new Overflow(call, commits, pending)) {
+        operations.accept(new UpdateRun(call, commits.store(), pending, overflow));
+        quickestNanos = Math.min(quickestNanos, System.nanoTime() - beganNanos);
         claim =
             new Seniority.Claim(
                 pending.reads(), call.exchange().arrivalNanos(), call.timeoutNanos());
@@ -54,13 +66,15 @@ public final class Updates {
           seniority.check(claim, System.nanoTime());
         }
         try {
-          return commits.commit(pending.toWrite(() -> call.catalog().version()));
+          Write write = pending.toWrite(() -> call.catalog().version());
+          return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write);
         } catch (HindsightException failure) {
           if (failure.code() != ErrorCode.CONFLICT || !pending.hasRead()) {
             throw failure;
           }
         }
         contentionKey = pending.contentionKey();
+        reads = pending.readSet(0);
       }
       if (attempt == MAX_ATTEMPTS) {
         throw new HindsightException(
@@ -75,6 +89,9 @@ public final class Updates {
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
       }
       seniority.claim(call, claim);
+      if (attempt >= PATIENT_ATTEMPTS || (attempt > 1 && attempt * quickestNanos > PATIENT_NANOS)) {
+        commits.rightOfWay().claim(reads, quickestNanos);
+      }
       call.renewCatalog();
     }
   }
@@ -85,6 +102,10 @@ public final class Updates {
       return run -> plain.get().forEach(run::apply);
     }
     List<Update> operations = Queries.parseUpdate(text).getOperations();
-    return run -> operations.forEach(run::apply);
+    return run -> {
+      for (int i = 0; i < operations.size(); i++) {
+        run.apply(operations.get(i), i == operations.size() - 1);
+      }
+    };
   }
 }

@@ -1,0 +1,102 @@
+package dev.hindsight.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.commit.BulkLoad;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.wire.Fiber;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of an update's last operation, once they are too many to hold: they go into a bulk
+ * load as they are found. No later operation could see them there.
+ */
+final class Overflow implements AutoCloseable {
+  private final Call call;
+  private final Commits commits;
+  private final Pending pending;
+  private final Set<Term> graphs = new HashSet<>();
+
+  /**
+   * What earlier operations inserted and this one deletes. A load's deletes come before inserts.
+   */
+  private final Set<Quad> undone = new HashSet<>();
+
+  private @Nullable Load load;
+
+  private record Load(BulkLoad bulk, BulkLoad.Feed deleter, BulkLoad.Feed inserter) {}
+
+  Overflow(Call call, Commits commits, Pending pending) {
+    this.call = call;
+    this.commits = commits;
+    this.pending = pending;
+  }
+
+  boolean hasBegun() {
+    return load != null;
+  }
+
+  void add(List<Quad> deletes, List<Quad> inserts) {
+    if (load == null) {
+      BulkLoad bulk =
+          Fiber.await(
+              call.backend()
+                  .writer()
+                  .beginLoad(commits.prepare(Write.EMPTY.withHomes(pending.homes()))));
+      load = new Load(bulk, bulk.deleter(), bulk.inserter());
+    }
+    Load open = load;
+    onWorker(
+        () -> {
+          for (Quad quad : deletes) {
+            graphs.add(quad.graph());
+            open.deleter.add(quad);
+            if (pending.inserted().contains(quad)) {
+              undone.add(quad);
+            }
+          }
+          for (Quad quad : inserts) {
+            graphs.add(quad.graph());
+            open.inserter.add(quad);
+          }
+        });
+  }
+
+  /** Commits it along with the changes that were held, and returns the version. */
+  long commit(Write held) {
+    Load open = requireNonNull(load);
+    add(
+        List.of(),
+        Fiber.inOneGo(
+            held.inserts().size(),
+            () -> held.inserts().stream().filter(quad -> !undone.contains(quad)).toList()));
+    add(held.deletes(), List.of());
+    onWorker(
+        () -> {
+          open.deleter.close();
+          open.inserter.close();
+        });
+    graphs.addAll(held.clearedGraphs());
+    graphs.addAll(held.homes().keySet());
+    return commits.commit(open.bulk, held.withoutQuads(), graphs);
+  }
+
+  /** Feeds block. */
+  private void onWorker(Runnable work) {
+    Fiber.await(CompletableFuture.runAsync(work, call.backend().workers()));
+  }
+
+  @Override
+  public void close() {
+    if (load != null) {
+      load.bulk.abort();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.hindsight.gateway.write;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.wire.Fiber;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an update that keeps losing its turn. It posts what it reads as a setting of the cluster,
+ * and every gateway holds back the writes that would change that, until the setting goes or its
+ * time is up. Only progress rests on this: the ledger checks the update like any other.
+ */
+final class RightOfWay implements AutoCloseable {
+  private static final String SETTING = "right-of-way";
+  private static final int MOST_ENTRIES = 256;
+  private static final int MOST_COMPARED_QUADS = 1024;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A gateway that only writes learns of a setting within about this long. */
+  private static final long SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+  private static final int ATTEMPTS_COVERED = 3;
+  private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Its time runs from when this process first saw it, so no clocks need agree. */
+  private record Claim(long owner, long endNanos, Predicate<CommitRecord> overlap) {
+    static Claim parse(String value) {
+      Decoder in = new Decoder(Base64.getDecoder().decode(value));
+      in.fixed(); // It tells one claim of an owner from the next.
+      return new Claim(in.fixed(), System.nanoTime() + in.number(), ReadSet.decode(in).overlap());
+    }
+  }
+
+  private static final LoadingCache<String, Claim> SEEN =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(16).build(Claim::parse);
+
+  private final Call call;
+  private final long owner = ThreadLocalRandom.current().nextLong();
+  private boolean claimed;
+
+  RightOfWay(Call call) {
+    this.call = call;
+  }
+
+  /** Waits while another update has claimed what a write may change. Null may change anything. */
+  void give(@Nullable Write write) {
+    Catalog catalog = call.backend().ledger().latest();
+    while (catalog != null && isInTheWay(write, catalog)) {
+      Fiber.sleepNanos(POLL_NANOS);
+      call.exchange().check();
+      catalog = snapshot();
+    }
+  }
+
+  private boolean isInTheWay(@Nullable Write write, Catalog catalog) {
+    Claim claim = current(catalog);
+    return claim != null
+        && claim.owner != owner
+        && (write == null
+            || write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
+                > MOST_COMPARED_QUADS
+            || claim.overlap.test(outline(write, catalog)));
+  }
+
+  private static @Nullable Claim current(Catalog catalog) {
+    String value = catalog.settings().get(SETTING);
+    Claim claim = value == null ? null : SEEN.get(value);
+    return claim != null && System.nanoTime() - claim.endNanos < 0 ? claim : null;
+  }
+
+  /** A record that changes at least what the write will. */
+  private static CommitRecord outline(Write write, Catalog catalog) {
+    CommitRecordBuilder record = CommitRecord.builder();
+    for (Term graph : write.clearedGraphs()) {
+      int home = Math.max(0, catalog.home(graph));
+      record.graph(graph, home).deleteAny(home);
+    }
+    Stream.concat(write.deletes().stream(), write.inserts().stream())
+        .forEach(quad -> record.insert(catalog.layout().shard(0), quad));
+    return record.build(new WriteId(0, 0, 0));
+  }
+
+  /** Waits for any other claim to end, and makes one for a few attempts of some length. */
+  void claim(ReadSet reads, long attemptNanos) {
+    give(null);
+    Catalog catalog = snapshot();
+    if (current(catalog) != null) {
+      return;
+    }
+    Encoder out =
+        new Encoder()
+            .fixed(catalog.version())
+            .fixed(owner)
+            .number(Math.min(LONGEST_NANOS, 2 * SPREAD_NANOS + ATTEMPTS_COVERED * attemptNanos));
+    new ReadSet(0, few(reads.entries()), reads.stores()).encode(out);
+    claimed = true;
+    call.exchange().await(set(catalog, Base64.getEncoder().encodeToString(out.toBytes())));
+    Fiber.sleepNanos(Math.min(SPREAD_NANOS, ATTEMPTS_COVERED * attemptNanos));
+  }
+
+  private static List<ReadSet.Entry> few(List<ReadSet.Entry> entries) {
+    List<ReadSet.Entry> few =
+        entries.size() <= MOST_ENTRIES
+            ? entries
+            : entries.stream().map(ReadSet.Entry::widened).distinct().toList();
+    return few.size() <= MOST_ENTRIES ? few : List.of(ReadSet.Entry.of(null, null, null));
+  }
+
+  private Catalog snapshot() {
+    return call.exchange().await(call.backend().ledger().snapshot());
+  }
+
+  /** If the ledger does not take it, the update goes on without, or the claim runs out. */
+  private CompletableFuture<?> set(Catalog catalog, String value) {
+    WriteId id = new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0);
+    return call.backend()
+        .ledger()
+        .submit(new Command.Amend(id, new Change.Setting(SETTING, value)))
+        .handle((_, _) -> true);
+  }
+
+  /** Withdraws the claim, if it is still this one's. */
+  @Override
+  public void close() {
+    if (claimed) {
+      call.backend()
+          .ledger()
+          .snapshot()
+          .thenAccept(
+              catalog -> {
+                String value = catalog.settings().get(SETTING);
+                if (value != null && SEEN.get(value).owner == owner) {
+                  set(catalog, "");
+                }
+              });
+    }
+  }
+}
