@@ -8,13 +8,37 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A private copy of a whole file, which later damage to the file cannot reach. */
-record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implements SegmentBytes {
+/**
+ * A private copy of a whole file, which later damage to the file cannot reach.
+ *
+ * <p>Reads go by address, and check only their bounds: a segment's holders keep it from being
+ * closed under them. Reading through the arena's own segment would check its type, its liveness and
+ * its bounds for each number.
+ */
+final class CopiedFile implements SegmentBytes {
   private static final int CHUNK_BYTES = 4 << 20;
+  private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private final MemorySegment memory;
+  private final Arena arena;
+  private final AtomicLong charge;
+  private final long address;
+
+  /** 0 once it is closed, so that a later read fails. */
+  private long readable;
+
+  private CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) {
+    this.memory = memory;
+    this.arena = arena;
+    this.charge = charge;
+    address = memory.address();
+    readable = memory.byteSize();
+  }
 
   /** Says whether so many more bytes may be copied. */
   interface Room {
@@ -68,12 +92,19 @@ record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implemen
 
   @Override
   public long getLong(long at) {
-    return memory.get(StoredFile.LONG, at);
+    return ALL_MEMORY.get(
+        StoredFile.LONG, address + Objects.checkIndex(at, readable - Long.BYTES + 1));
   }
 
   @Override
   public void copy(long at, byte[] into, int offset, int length) {
-    MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, at, into, offset, length);
+    MemorySegment.copy(
+        ALL_MEMORY,
+        ValueLayout.JAVA_BYTE,
+        address + Objects.checkFromIndexSize(at, length, readable),
+        into,
+        offset,
+        length);
   }
 
   @Override
@@ -88,6 +119,7 @@ record CopiedFile(MemorySegment memory, Arena arena, AtomicLong charge) implemen
 
   @Override
   public void close() {
+    readable = 0;
     arena.close();
     retire();
   }

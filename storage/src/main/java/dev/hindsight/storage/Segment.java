@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
@@ -45,6 +46,10 @@ final class Segment implements Layer {
   final boolean repeatsTriples;
 
   private final boolean hasClears;
+
+  /** By predicate's part, its distinct triples once someone has counted them, and until then 0. */
+  final AtomicIntegerArray tripleCounts;
+
   private final SegmentBytes file;
   private final AtomicInteger holders = new AtomicInteger(1);
   private volatile FileTime checkedStamp;
@@ -64,6 +69,7 @@ final class Segment implements Layer {
     dictionary = new Dictionary(file, metadata);
     forward = new Adjacency(file, metadata);
     backward = new Adjacency(file, metadata);
+    tripleCounts = new AtomicIntegerArray(forward.parts.length);
     graphs = metadata.list(in -> new Graph(in.natural(), in.number(), in.bool()));
     hasDeletions = metadata.bool() || negated;
     repeatsTriples = metadata.bool();

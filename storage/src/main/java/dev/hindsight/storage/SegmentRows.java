@@ -8,11 +8,16 @@ final class SegmentRows extends Layer.Rows {
   /** Whether a pattern with neither end is read by object. */
   boolean scansBackward;
 
+  private static final int[] NO_VALUES = {};
+
   private final Segment segment;
+  private int[] unwanted = NO_VALUES;
   private Adjacency index;
   private boolean backward;
   private int wantedKey;
   private int wantedValue;
+  private int soughtPredicate;
+  private int soughtPart;
   private int nextPart;
   private int endPart;
   private int nextKey;
@@ -39,7 +44,12 @@ final class SegmentRows extends Layer.Rows {
     index = backward ? segment.backward : segment.forward;
     wantedKey = key;
     wantedValue = value;
-    nextPart = predicate == 0 ? 0 : index.findPart(predicate);
+    if (predicate != soughtPredicate) {
+      // Both directions have the same predicates, and a join seeks one with key after key.
+      soughtPredicate = predicate;
+      soughtPart = predicate == 0 ? 0 : index.findPart(predicate);
+    }
+    nextPart = soughtPart;
     endPart = predicate == 0 ? index.parts.length : nextPart < 0 ? nextPart : nextPart + 1;
     nextKey = endKey;
     row = endRow;
@@ -87,6 +97,45 @@ final class SegmentRows extends Layer.Rows {
       }
       fillKeys(keys, at, end);
       at = end;
+    }
+    return at;
+  }
+
+  /**
+   * Like {@link #fill}, with each triple once however many graphs hold it. It reads no tag, which
+   * spares each key a cache miss or two.
+   */
+  int fillTriples(
+      int @Nullable [] subjects,
+      int @Nullable [] predicates,
+      int @Nullable [] objects,
+      int from,
+      int to) {
+    int[] keys = backward ? objects : subjects;
+    int[] values = backward ? subjects : objects;
+    if (values == null) {
+      unwanted = unwanted.length < to ? new int[to] : unwanted;
+      values = unwanted;
+    }
+    int at = from;
+    while (at < to && hasRow()) {
+      int read = Math.min(to - at, endRow - row);
+      index.values.read(row, values, at, at + read);
+      row += read;
+      int end = at + 1;
+      for (int i = end; i < at + read; i++) {
+        values[end] = values[i];
+        end += values[end] == values[end - 1] ? 0 : 1;
+      }
+      row = index.endOfValue(row, endRow, values[end - 1]);
+      for (; at < end; at++) {
+        if (keys != null) {
+          keys[at] = key;
+        }
+        if (predicates != null) {
+          predicates[at] = predicate;
+        }
+      }
     }
     return at;
   }
@@ -152,6 +201,31 @@ final class SegmentRows extends Layer.Rows {
     long count = 0;
     while (hasRow()) {
       count += endOfRun() - row;
+      nextKey = endKey;
+      row = endRow;
+    }
+    return count;
+  }
+
+  /** Passes over all rows of a pattern that has just been sought, and counts their triples. */
+  long skipTriples() {
+    if (!segment.repeatsTriples) {
+      return skipAll();
+    }
+    long count = 0;
+    while (hasRow()) {
+      int part = nextPart - 1;
+      int triples = wantedKey == 0 ? segment.tripleCounts.get(part) : 0;
+      if (triples == 0) {
+        for (int end = endOfRun(); row < end && hasRow(); triples++) {
+          pace();
+          row = index.endOfValue(row, endRow, index.values.get(row));
+        }
+        if (wantedKey == 0) {
+          segment.tripleCounts.set(part, triples);
+        }
+      }
+      count += triples;
       nextKey = endKey;
       row = endRow;
     }

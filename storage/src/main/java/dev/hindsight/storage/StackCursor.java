@@ -39,6 +39,14 @@ final class StackCursor implements ShardView.Cursor {
   private int position;
   private boolean started;
   private boolean copying;
+
+  /** Whether the current layer's rows are all matches but for the triples that they repeat. */
+  private boolean copyingTriples;
+
+  /** The predicate that was sought last, and its ordinal in each layer, or 0 if that lacks it. */
+  private int linkedPredicate;
+
+  private final int[] ownPredicates;
   private boolean distinct;
   private boolean byObject;
   private Runnable pause = () -> {};
@@ -65,6 +73,7 @@ final class StackCursor implements ShardView.Cursor {
     cursors = new Layer.Rows[2 * stack.layers.length];
     active = new int[stack.layers.length];
     standing = new boolean[active.length];
+    ownPredicates = new int[active.length];
   }
 
   @Override
@@ -94,6 +103,12 @@ final class StackCursor implements ShardView.Cursor {
     wantedSubject = subject;
     wantedPredicate = predicate;
     wantedObject = object;
+    if (predicate != linkedPredicate) {
+      linkedPredicate = predicate;
+      for (int level = 0; level < active.length; level++) {
+        ownPredicates[level] = predicate == 0 ? 0 : stack.links[level].ordinal(predicate);
+      }
+    }
     activeCount = 0;
     for (int level = 0; level < active.length; level++) {
       Layer.Rows rows = seekLevel(level, false, subject, predicate, object);
@@ -109,7 +124,10 @@ final class StackCursor implements ShardView.Cursor {
   private Layer.@Nullable Rows seekLevel(
       int level, boolean aside, int subject, int predicate, int object) {
     Link link = stack.links[level];
-    int ownPredicate = predicate == 0 ? 0 : link.ordinal(predicate);
+    int ownPredicate =
+        predicate == linkedPredicate
+            ? ownPredicates[level]
+            : predicate == 0 ? 0 : link.ordinal(predicate);
     if (ownPredicate == 0 && predicate != 0) {
       return null;
     }
@@ -147,7 +165,9 @@ final class StackCursor implements ShardView.Cursor {
     }
     subject = 0;
     checkedGraph = 0;
-    copying = position == activeCount - 1 && isPlain(active[position]);
+    boolean whole = position == activeCount - 1 && isWhole(active[position]);
+    copyingTriples = whole && repeats(active[position]);
+    copying = whole && !copyingTriples;
   }
 
   /** The id of a segment's graph, if it has just one, or 0. */
@@ -166,8 +186,12 @@ final class StackCursor implements ShardView.Cursor {
     return isSubtracted(level) || (only != 0 && !counts(level, only));
   }
 
-  /** Whether each row of a layer that is not excluded is a match, newer rows aside. */
-  private boolean isPlain(int level) {
+  private boolean repeats(int level) {
+    return distinct && ((Segment) stack.layers[level]).repeatsTriples;
+  }
+
+  /** Whether each row of a layer that is not excluded is a match, newer rows and repeats aside. */
+  private boolean isWhole(int level) {
     if (!(stack.layers[level] instanceof Segment segment) || segment.hasDeletions) {
       return false;
     }
@@ -179,7 +203,7 @@ final class StackCursor implements ShardView.Cursor {
         return false;
       }
     }
-    return graphs == null && readable == null && !(distinct && segment.repeatsTriples);
+    return graphs == null && readable == null;
   }
 
   /** Whether a layer's rows in a graph are wanted, and not cleared. */
@@ -200,10 +224,13 @@ final class StackCursor implements ShardView.Cursor {
     started = true;
     int at = from;
     while (at < to && position < activeCount) {
-      if (copying) {
+      if (copying || (copyingTriples && graphs == null && subject == 0)) {
         int level = active[position];
+        SegmentRows rows = (SegmentRows) rows(level, false);
         int end =
-            ((SegmentRows) rows(level, false)).fill(subjects, predicates, objects, graphs, at, to);
+            copying
+                ? rows.fill(subjects, predicates, objects, graphs, at, to)
+                : rows.fillTriples(subjects, predicates, objects, at, to);
         Link link = stack.links[level];
         link.translate(subjects, at, end);
         link.translate(predicates, at, end);
@@ -371,7 +398,8 @@ final class StackCursor implements ShardView.Cursor {
       if (copying) {
         count += rows(active[position], false).skipAll();
       } else if (!started && isWorthCorrecting()) {
-        count += rows(active[position], false).skipAll() - hiddenRows();
+        SegmentRows rows = (SegmentRows) rows(active[position], false);
+        count += (distinct ? rows.skipTriples() : rows.skipAll()) - hiddenMatches();
       } else {
         while (advance()) {
           count++;
@@ -410,7 +438,7 @@ final class StackCursor implements ShardView.Cursor {
 
   /** Whether to count the current layer's rows whole, less the few that newer rows hide. */
   private boolean isWorthCorrecting() {
-    if (!isPlain(active[position])) {
+    if (!isWhole(active[position])) {
       return false;
     }
     long allowed = Math.min(MAX_CORRECTIONS, rowCount(position) / ROWS_PER_CORRECTION);
@@ -429,7 +457,7 @@ final class StackCursor implements ShardView.Cursor {
     return seekAgain(place).skipAll();
   }
 
-  private long hiddenRows() {
+  private long hiddenMatches() {
     Set<Triple> mentioned = new HashSet<>();
     for (int newer = position + 1; newer < activeCount; newer++) {
       Link link = stack.links[active[newer]];
@@ -443,10 +471,13 @@ final class StackCursor implements ShardView.Cursor {
     for (Triple triple : mentioned) {
       rows(level, true).pace();
       Layer.Rows rows = seekLevel(level, true, triple.subject, triple.predicate, triple.object);
-      while (rows != null && rows.advance()) {
+      int all = 0;
+      int lost = 0;
+      for (; rows != null && rows.advance(); all++) {
         int held = stack.links[level].id(rows.graph);
-        hidden += isHidden(position, triple.subject, triple.predicate, triple.object, held) ? 1 : 0;
+        lost += isHidden(position, triple.subject, triple.predicate, triple.object, held) ? 1 : 0;
       }
+      hidden += !distinct ? lost : all > 0 && lost == all ? 1 : 0;
     }
     return hidden;
   }
