@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Base {
   private static final Logger LOG = LoggerFactory.getLogger(Base.class);
 
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
   private final Copy copy;
@@ -61,10 +63,10 @@ final class Base {
   }
 
   /** Takes it from another holder if one has it or will, and else from the replicas. */
-  void build(PeerCopies peers, List<String> holders) throws IOException {
+  void build(PeerCopies peers, List<String> holders, long expectedBytes) throws IOException {
     List<Integer> stores = BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
     Path data = copy.folder.resolve("data");
-    Position borrowed = peers.borrow(copy.scope, holders, data, copy::checkOpen);
+    Position borrowed = peers.borrow(copy.scope, holders, expectedBytes, data, copy::checkOpen);
     if (borrowed == null) {
       copy.open(ShardStore.openResident(data));
       extract(stores);
@@ -74,13 +76,13 @@ final class Base {
     copy.open(ShardStore.openResident(data));
     // The files may hold some commits past their position. Applying those again ends in the same
     // state, so the copy is exact once it has applied all that there were when it got the files.
-    Fiber.await(ledger.snapshot());
+    snapshot();
     stores.forEach(store -> copy.reached(store, borrowed));
   }
 
   /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
   void extract(List<Integer> stores) throws IOException {
-    Catalog catalog = Fiber.await(ledger.snapshot());
+    Catalog catalog = snapshot();
     Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
     try {
       AtomicLong total = new AtomicLong(copy.bytes());
@@ -132,6 +134,18 @@ final class Base {
       }
     }
     return all;
+  }
+
+  /** Minutes of work are not given up because the ledger is away for a while. */
+  private Catalog snapshot() {
+    while (true) {
+      copy.checkOpen();
+      try {
+        return Fiber.await(ledger.snapshot());
+      } catch (HindsightException _) {
+        Fiber.sleepNanos(RETRY_NANOS);
+      }
+    }
   }
 
   private void add(List<Path> files) throws IOException {

@@ -332,7 +332,7 @@ final class Copy {
   /** Why it should be replaced, if it should. Until then it serves what it can. */
   @Nullable String wear() {
     ShardStore open = store;
-    return stranded != null || open == null || open.unmergedBytes() < open.diskBytes() / 4
+    return stranded != null || open == null || open.unmergedBytes() <= open.diskBytes() / 4
         ? stranded
         : "a quarter of it has changed since it was built";
   }

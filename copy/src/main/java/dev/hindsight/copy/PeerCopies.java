@@ -33,9 +33,14 @@ final class PeerCopies {
 
   static final int BORROW = 1;
 
-  private static final long ANSWER_MILLIS = 3_000;
+  private static final long ANSWER_MILLIS = 5_000;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+  /** A silent builder may only be busy. It is waited for about as long as building would take. */
+  private static final long SILENCE_NANOS_PER_BYTE = 100;
+
+  private static final long MOST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int BUILDERS_ASKED = 3;
   private static final int OTHERS_ASKED = 2;
 
@@ -62,7 +67,8 @@ final class PeerCopies {
    * Installs another holder's files in a new folder, and gives a position that they have reached.
    * Null if this gateway should build the copy itself. It blocks.
    */
-  @Nullable Position borrow(Scope scope, List<String> holders, Path target, Runnable checkCancelled)
+  @Nullable Position borrow(
+      Scope scope, List<String> holders, long expectedBytes, Path target, Runnable checkCancelled)
       throws IOException {
     byte[] request = scope.encode(new Encoder().number(BORROW)).toBytes();
     List<String> builders =
@@ -71,6 +77,8 @@ final class PeerCopies {
     others.remove(network.self());
     others.removeAll(builders);
     long start = System.nanoTime();
+    long promisedNanos = start;
+    long silenceNanos = Math.min(MOST_SILENCE_NANOS, expectedBytes * SILENCE_NANOS_PER_BYTE);
     for (boolean waiting = true; waiting && System.nanoTime() - start < PATIENCE_NANOS; ) {
       waiting = false;
       Collections.shuffle(others);
@@ -89,10 +97,14 @@ final class PeerCopies {
             ShardStore.install(target, offer.manifest());
             return position;
           }
-          waiting |= answer == Answer.LATER && builders.contains(node);
+          if (answer == Answer.LATER && builders.contains(node)) {
+            waiting = true;
+            promisedNanos = System.nanoTime();
+          }
         } catch (HindsightException failure) {
           LOG.debug("{} lent no copy: {}", node, failure.getMessage());
           Folders.delete(target);
+          waiting |= builders.contains(node) && System.nanoTime() - promisedNanos < silenceNanos;
         }
       }
       Fiber.sleepNanos(waiting ? PAUSE_NANOS : 0);

@@ -27,7 +27,7 @@ import java.util.function.LongConsumer;
 
 /** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */
 final class ReplicaClient {
-  private static final long ANSWER_MILLIS = 3_000;
+  private static final long ANSWER_MILLIS = 10_000;
 
   private interface Attempt<T> {
     T on(String node) throws IOException;

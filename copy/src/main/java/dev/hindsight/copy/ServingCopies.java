@@ -85,6 +85,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private volatile boolean asked;
   private volatile boolean wanted;
   private volatile long builds;
+  private volatile boolean lastBuildFailed;
   private @Nullable Catalog heard;
 
   // The timer's own.
@@ -285,14 +286,15 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     long start = System.nanoTime();
     try {
       Files.createDirectories(kept.copy.folder);
-      kept.base.build(peers, holders);
+      kept.base.build(peers, holders, sizes.bytes(kept.copy.heard(), kept.copy.scope));
       Fiber.await(kept.catchUp.start());
       Fiber.sleepNanos(current == null ? 0 : HANDOVER_NANOS);
       kept.copy.checkOpen();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.info(
           "No serving copy was built: {}",
-          requireNonNullElse(kept.copy.wear(), failure.toString()));
+          kept.copy.hasEnded() ? kept.copy.wear() : failure.toString());
+      lastBuildFailed = !kept.copy.hasEnded();
       retire(kept);
       return;
     }
@@ -302,6 +304,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       current = kept;
       next = null;
       builds = builds + 1;
+      lastBuildFailed = false;
     }
     LOG.info(
         "A serving copy of {} MiB was built in {} ms: {}",
@@ -371,7 +374,8 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       return peers.lend(serving.copy);
     }
     Placement.Assignment share = assigned;
-    boolean coming = !wanted || (share != null && share.scope().equals(scope));
+    boolean coming =
+        !lastBuildFailed && (!wanted || (share != null && share.scope().equals(scope)));
     return (coming ? PeerCopies.Answer.LATER : PeerCopies.Answer.NO).encode().toBytes();
   }
 
