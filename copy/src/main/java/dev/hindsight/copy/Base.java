@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class Base {
   private static final Logger LOG = LoggerFactory.getLogger(Base.class);
 
+  /** Where in a copy's folder its store is. */
+  static final String DATA = "data";
+
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
@@ -64,20 +67,40 @@ final class Base {
 
   /** Takes it from another holder if one has it or will, and else from the replicas. */
   void build(PeerCopies peers, List<String> holders, long expectedBytes) throws IOException {
-    List<Integer> stores = BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
-    Path data = copy.folder.resolve("data");
+    Path data = copy.folder.resolve(DATA);
     Position borrowed = peers.borrow(copy.scope, holders, expectedBytes, data, copy::checkOpen);
     if (borrowed == null) {
       copy.open(ShardStore.openResident(data));
-      extract(stores);
+      extract(lagging());
       return;
     }
     room.makeFor(copy, bytesOf(Folders.list(data)));
     copy.open(ShardStore.openResident(data));
-    // The files may hold some commits past their position. Applying those again ends in the same
-    // state, so the copy is exact once it has applied all that there were when it got the files.
+    resumeFrom(borrowed);
+  }
+
+  /** Takes it from the folder that an earlier process left. */
+  void reopen(Bookmark bookmark) {
+    ShardStore store = ShardStore.openResident(copy.folder.resolve(DATA));
+    copy.open(store);
+    if (store.appliedVersion() < bookmark.ownVersion()
+        || !bookmark.position().leadsTo(snapshot())) {
+      copy.end("the one on disk is of another history");
+    }
+    resumeFrom(bookmark.position());
+  }
+
+  /**
+   * The files may hold some commits past their position. Applying those again ends in the same
+   * state, so the copy is exact once it has applied all that there were when it got the files.
+   */
+  private void resumeFrom(Position position) {
     snapshot();
-    stores.forEach(store -> copy.reached(store, borrowed));
+    lagging().forEach(store -> copy.reached(store, position));
+  }
+
+  private List<Integer> lagging() {
+    return BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
   }
 
   /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
@@ -167,7 +190,7 @@ final class Base {
         && LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
   }
 
-  private static long bytesOf(List<Path> files) throws IOException {
+  static long bytesOf(List<Path> files) throws IOException {
     long bytes = 0;
     for (Path file : files) {
       bytes += Files.size(file);

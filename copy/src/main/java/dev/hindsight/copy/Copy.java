@@ -17,6 +17,7 @@ import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.Change;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,9 +48,6 @@ final class Copy {
   /** A query on an older snapshot asks the stores. */
   private static final int VERSIONS_KEPT = 1 << 14;
 
-  /** A longer jump is a rebuilt ledger, whose history may differ from the one that was applied. */
-  private static final long LONGEST_JUMP = 100_000_000;
-
   private record State(long version, ShardStore store, long ownVersion, Coverage coverage)
       implements ServingCopy.State {
     @Override
@@ -79,6 +77,7 @@ final class Copy {
   private volatile @Nullable String stranded;
 
   private volatile boolean ended;
+  private volatile long savedVersion = -1;
 
   /** A copy with no base yet. The callback runs under its lock. */
   Copy(Scope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
@@ -119,7 +118,7 @@ final class Copy {
   }
 
   synchronized void jumped(Catalog to) {
-    if (to.version() - heard.version() > LONGEST_JUMP) {
+    if (!Position.of(heard).leadsTo(to)) {
       end("the ledger was rebuilt");
     }
     if (ended) {
@@ -314,6 +313,16 @@ final class Copy {
   /** Where the copy stands if no store lags, and otherwise null. */
   synchronized @Nullable Position positionIfCurrent() {
     return lags.isEmpty() && !ended ? Position.of(heard) : null;
+  }
+
+  /** Makes what it holds durable and notes how far that goes, unless some store lags. It blocks. */
+  void save() throws IOException {
+    Position position = positionIfCurrent();
+    ShardStore open = store;
+    if (position != null && open != null && position.version() != savedVersion) {
+      new Bookmark(scope, position, open.flush()).write(folder);
+      savedVersion = position.version();
+    }
   }
 
   synchronized Catalog heard() {

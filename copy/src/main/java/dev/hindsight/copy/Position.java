@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A point in the order of commits.
@@ -12,10 +13,25 @@ import java.util.Arrays;
  * @param lastCommits by shard, its last commit at or below the version
  */
 record Position(long version, long[] lastCommits) {
+  /** A longer jump is a rebuilt ledger, whose history may differ from the one that was applied. */
+  private static final long LONGEST_JUMP = 100_000_000;
+
   static Position of(Catalog catalog) {
     long[] lastCommits = new long[catalog.layout().shards().size()];
     Arrays.setAll(lastCommits, catalog::lastCommit);
     return new Position(catalog.version(), lastCommits);
+  }
+
+  /** Whether a catalog can come after this point in one history. */
+  boolean leadsTo(Catalog later) {
+    return later.version() >= version
+        && later.version() - version <= LONGEST_JUMP
+        && later.layout().shards().size() >= lastCommits.length
+        && IntStream.range(0, lastCommits.length)
+            .allMatch(
+                shard ->
+                    later.lastCommit(shard) == lastCommits[shard]
+                        || later.lastCommit(shard) > version);
   }
 
   /** After a commit to some shards. Only its own store's shards are then right. */

@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.commit.CopyHolders;
 import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.ServingCopy;
@@ -21,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +44,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
 
   private static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_REVIEW = 10;
+  private static final int TICKS_PER_SAVE = 200;
 
   /** For this long after a query, the copy is looked after. */
   private static final long WANTED_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -62,6 +67,11 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       @Nullable Scope building,
       String reason,
       long builds) {}
+
+  /** One of the ways in which a copy gets its base. */
+  private interface Founding {
+    void lay() throws IOException;
+  }
 
   /** A copy, and what works on it. */
   private record Kept(Copy copy, Base base, CatchUp catchUp) {}
@@ -92,6 +102,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private long askedNanos = System.nanoTime() - WANTED_NANOS;
   private long restUntilNanos = System.nanoTime();
   private long restSeconds;
+  private boolean begun;
   private long ticks;
 
   private ServingCopies(
@@ -111,10 +122,10 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   }
 
   /**
-   * Starts with no copy.
+   * Starts with the copy that an earlier run left, once that has caught up, or else with none.
    *
    * @param gateways the names of all gateways, this one too
-   * @param folder for it alone; what an earlier run left there is deleted
+   * @param folder for it alone
    */
   public static ServingCopies start(
       Network network,
@@ -123,7 +134,6 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       CopySettings settings,
       Placement placement,
       Path folder) {
-    Background.delete(folder);
     ServingCopies copies =
         new ServingCopies(network, ledger, gateways, settings, placement, folder);
     network.serve(Service.COPY, copies::handle);
@@ -189,6 +199,13 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
 
   private void tick() {
     try {
+      if (!begun && ledger.latest() == null) {
+        return;
+      }
+      if (!begun) {
+        begun = true;
+        reopen();
+      }
       boolean woken = asked && !wanted;
       if (asked) {
         asked = false;
@@ -203,8 +220,38 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       }
       wanted = active;
       catchUp();
-    } catch (RuntimeException failure) {
+      if (ticks % TICKS_PER_SAVE == 0) {
+        threads.execute(this::save);
+      }
+    } catch (IOException | RuntimeException failure) {
       LOG.warn("The serving copy was not looked after", failure);
+    }
+  }
+
+  private void reopen() throws IOException {
+    Path left = Bookmark.keepOne(folder);
+    Bookmark bookmark = left == null ? null : Bookmark.read(left);
+    if (left == null || bookmark == null) {
+      return;
+    }
+    Layout layout = requireNonNull(ledger.latest()).layout();
+    if ((bookmark.scope().anyStores() & ~settings.copiedStores(layout)) != 0
+        || Base.bytesOf(Folders.list(left.resolve(Base.DATA))) > settings.limitBytes()) {
+      Folders.delete(left);
+      return;
+    }
+    Kept kept = begin(bookmark.scope(), left);
+    threads.execute(() -> build(kept, () -> kept.base.reopen(bookmark), "it was on disk"));
+  }
+
+  private void save() {
+    Kept serving = current;
+    try {
+      if (serving != null) {
+        serving.copy.save();
+      }
+    } catch (IOException | HindsightException failure) {
+      LOG.debug("The serving copy was not saved: {}", failure.toString());
     }
   }
 
@@ -262,13 +309,14 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
           serving == null
               ? share.reason()
               : requireNonNullElse(serving.copy.wear(), share.reason());
-      Kept begun = begin(share.scope());
-      threads.execute(() -> build(begun, share.holders(), why));
+      Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
+      long expectedBytes = sizes.bytes(catalog, share.scope());
+      threads.execute(
+          () -> build(kept, () -> kept.base.build(peers, share.holders(), expectedBytes), why));
     }
   }
 
-  private synchronized Kept begin(Scope scope) {
-    Path own = folder.resolve(UUID.randomUUID().toString());
+  private synchronized Kept begin(Scope scope, Path own) {
     Copy copy =
         new Copy(
             scope,
@@ -282,11 +330,11 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     return kept;
   }
 
-  private void build(Kept kept, List<String> holders, String why) {
+  private void build(Kept kept, Founding base, String why) {
     long start = System.nanoTime();
     try {
       Files.createDirectories(kept.copy.folder);
-      kept.base.build(peers, holders, sizes.bytes(kept.copy.heard(), kept.copy.scope));
+      base.lay();
       Fiber.await(kept.catchUp.start());
       Fiber.sleepNanos(current == null ? 0 : HANDOVER_NANOS);
       kept.copy.checkOpen();
@@ -406,8 +454,13 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   @Override
   public void close() {
     timer.close();
-    all().forEach(kept -> kept.copy.end("the gateway is stopping"));
+    save();
+    List<Kept> open = all();
+    open.forEach(kept -> kept.copy.end("the gateway is stopping"));
     threads.close();
-    all().forEach(this::retire);
+    open.stream()
+        .map(kept -> kept.copy.store())
+        .filter(Objects::nonNull)
+        .forEach(ShardStore::close);
   }
 }

@@ -78,6 +78,11 @@ final class CopyCluster implements AutoCloseable {
       writer = keep(new Writer(network, ledger, copies.holders(), folder.resolve(name + "-loads")));
     }
 
+    void stop() {
+      deaf = true;
+      copies.close();
+    }
+
     /** Runs some steps whose commits it learns of only by a jump. */
     void missing(Runnable steps) {
       snapshot();

@@ -117,6 +117,34 @@ class ServingCopiesTest {
   }
 
   @Test
+  void aRestartedGatewayTakesUpItsCopyAndTheCommitsThatItMissed() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopySettings.NONE);
+    CopyCluster.Holder before = cluster.holder("first", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), draw(2_000));
+    before.awaitCovered(P, A | B);
+    write(before, List.of(), draw(100), draw(100));
+    before.awaitCovered(P, A | B);
+    before.stop();
+    write(writer, List.of(GRAPHS.getLast()), draw(500), draw(500));
+    cluster.refuseExtracts("a", "b");
+
+    assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aCopyOnDiskIsDroppedIfItsStoreMayNoLongerBeCopied() {
+    CopyCluster.Holder before = cluster.holder("first", CopyCluster.SETTINGS);
+    write(before, List.of(), List.of(), draw(200));
+    before.awaitCovered(P, A | B);
+    before.stop();
+
+    ServingCopy.State state =
+        cluster.holder("first", new CopySettings(64 << 20, Set.of("a"))).awaitCovered(P, B);
+
+    assertEquals(held(P, B), CopyCluster.quads(state, P));
+  }
+
+  @Test
   void aStoreThatGivesNoExtractIsUncoveredAloneAndUntilItDoes() {
     CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
     write(holder, List.of(), List.of(), draw(200));

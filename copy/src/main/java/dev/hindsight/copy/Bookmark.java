@@ -1,0 +1,68 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.core.Checksums;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that lets a copy outlive its process: a format version, the fields in order, and a
+ * CRC-32C. Without a sound one, the copy's folder is deleted.
+ *
+ * @param position the copy's files hold every commit up to here, and perhaps later ones
+ * @param ownVersion the least durable version of the copy's store for which that is true
+ */
+record Bookmark(Scope scope, Position position, long ownVersion) {
+  private static final int FORMAT = 1;
+  private static final String NAME = "bookmark";
+
+  /** Null if the folder has none, or a damaged one, or one of another format. */
+  static @Nullable Bookmark read(Path folder) {
+    try {
+      Decoder file = new Decoder(Files.readAllBytes(folder.resolve(NAME)));
+      byte[] body = file.natural() == FORMAT ? file.bytes() : null;
+      if (body == null || file.fixed() != Checksums.of(body, body.length)) {
+        return null;
+      }
+      Decoder in = new Decoder(body);
+      return new Bookmark(Scope.decode(in), Position.decode(in), in.number());
+    } catch (IOException | HindsightException _) {
+      return null;
+    }
+  }
+
+  /** It is not synced: an older bookmark, or none, only costs time. */
+  void write(Path folder) throws IOException {
+    byte[] body = position.encode(scope.encode(new Encoder())).number(ownVersion).toBytes();
+    byte[] file =
+        new Encoder().number(FORMAT).bytes(body).fixed(Checksums.of(body, body.length)).toBytes();
+    Files.move(
+        Files.write(folder.resolve(NAME + ".draft"), file),
+        folder.resolve(NAME),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Deletes all in a folder of copies but the data of one that has a bookmark, and names that. */
+  static @Nullable Path keepOne(Path copies) throws IOException {
+    Path kept = null;
+    for (Path folder : Folders.list(Files.createDirectories(copies))) {
+      if (kept != null || read(folder) == null) {
+        Folders.delete(folder);
+        continue;
+      }
+      kept = folder;
+      for (Path part : Folders.list(folder)) {
+        if (!part.endsWith(NAME) && !part.endsWith(Base.DATA)) {
+          Folders.delete(part);
+        }
+      }
+    }
+    return kept;
+  }
+}
