@@ -86,12 +86,17 @@ final class MatchOperator implements Operator {
         }
       }
       boolean more = run.seek(cursor, ids, isNamed());
-      if (more && watch != null) {
+      if (more && (watch != null || run.announces())) {
         long matches = firstOnly ? Math.min(1, cursor.estimate()) : cursor.estimate();
         expected += matches;
-        allowed = expected > allowed ? watch.exceeded(row, matches, expected) : allowed;
-        if (allowed < 0) {
-          break;
+        if (watch != null && expected > allowed) {
+          allowed = watch.exceeded(row, matches, expected);
+          if (allowed < 0) {
+            break;
+          }
+        }
+        if (run.announces()) {
+          run.expect(expected, (expected - matches) * (input.size() - 1 - row) / Math.max(1, row));
         }
       }
       while (more) {

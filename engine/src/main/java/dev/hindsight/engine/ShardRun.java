@@ -23,6 +23,7 @@ public abstract class ShardRun extends Run implements Terms {
   public static final int MIN_WARMED = 3;
 
   private static final int PROBE_EFFORT = 8;
+  private static final int ANNOUNCEMENT_GROWTH = 4;
 
   private final ShardView view;
   private final @Nullable Footprint footprint;
@@ -33,6 +34,7 @@ public abstract class ShardRun extends Run implements Terms {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
+  private long quietEntries = Long.MAX_VALUE;
   private long probes;
   private long entries;
 
@@ -119,6 +121,26 @@ public abstract class ShardRun extends Run implements Terms {
           view.warmReads(ids, from, to);
         }
       }
+    }
+  }
+
+  /** Has each pattern that is about to read more entries {@link #announce} them first. */
+  public final void announcePast(long quiet) {
+    quietEntries = quiet;
+  }
+
+  /** Hears how many entries a pattern will read in all. It may wait, or throw. */
+  protected void announce(long ofPattern) {}
+
+  final boolean announces() {
+    return quietEntries != Long.MAX_VALUE;
+  }
+
+  /** Notes the matches of a pattern's rows so far, and a guess of those of the rest. */
+  final void expect(long known, long guessed) {
+    if (known > quietEntries) {
+      quietEntries = ANNOUNCEMENT_GROWTH * (known + guessed);
+      announce(known + guessed);
     }
   }
 

@@ -120,14 +120,20 @@ final class Candidates {
     }
   }
 
-  /** Plans that have done well for this shape: in a rescue, in another class, or by the catalog. */
+  /**
+   * Plans that have done well for this shape: in a rescue or a race, in another class, or by the
+   * catalog.
+   */
   static Stream<Choices> proven(Cell cell, Selection selection) {
     Stream<Choices> siblings =
         cell.shape.cells.values().stream()
             .flatMap(sibling -> Stream.ofNullable(sibling.selection.get()))
             .map(theirs -> theirs.plan().choices());
-    return Stream.concat(
-        Stream.concat(Stream.ofNullable(cell.study.suggestion), siblings),
-        Stream.of(selection.baseline().choices()));
+    return Stream.of(
+            Stream.ofNullable(cell.study.suggestion),
+            Stream.ofNullable(selection.plan().detours()).flatMap(all -> all.best().stream()),
+            siblings,
+            Stream.of(selection.baseline().choices()))
+        .flatMap(plans -> plans);
   }
 }

@@ -14,6 +14,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Work;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,20 +76,21 @@ final class Execution {
     return source;
   }
 
+  /** The last attempt, with the work of all. */
   RunStats run(ResultSink sink) {
     long start = System.nanoTime();
     budget = selection.pinned() ? Double.POSITIVE_INFINITY : selection.forecast().budget();
-    double spent = 0;
+    Work spent = Work.NONE;
     while (true) {
       RunStats run = attempt(sink);
-      spent += run.work().micros();
+      spent = spent.plus(run.work());
       detoured |= run.detoured();
       if (run.finished()) {
-        finished(run, spent, System.nanoTime() - start);
-        return run;
+        finished(run, spent.micros(), System.nanoTime() - start);
+        return run.withWork(spent);
       }
       report(Fold.whole(Sample.Kind.FAILURE, cell, plan, query, run, 0), 0, null);
-      plan = cell.prepare(requireNonNull(next));
+      plan = selector.prepare(cell, requireNonNull(next));
       source = PlanSource.REPLANNED;
     }
   }

@@ -145,7 +145,7 @@ final class Explorer {
       missed(cell, planningMicros, true);
       return;
     }
-    PreparedPlan challenger = cell.prepare(candidate);
+    PreparedPlan challenger = selector.prepare(cell, candidate);
     List<Panel.Recent> panel = cell.study.panel.shuffled();
     // Set aside until it ends, or many heavy searches could start on the same money.
     double stake =

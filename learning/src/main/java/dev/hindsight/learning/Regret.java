@@ -137,7 +137,7 @@ final class Regret {
               : selector.plan(cell, () -> propose(cell, selection.catalog(), beliefs, turn));
       if (tried.add(plan.id())) {
         Choices costed = cell.cost(selection.catalog(), beliefs.likeliest(), plan);
-        double micros = total(trial, cell.prepare(costed), panel, best);
+        double micros = total(trial, selector.prepare(cell, costed), panel, best);
         winner = micros < best ? plan : winner;
         best = Math.min(best, micros);
       }

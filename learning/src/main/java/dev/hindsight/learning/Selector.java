@@ -9,6 +9,7 @@ import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Planner;
 import dev.hindsight.wire.Fiber;
 import java.util.Iterator;
 import java.util.List;
@@ -71,6 +72,31 @@ final class Selector {
         : Fiber.await(CompletableFuture.supplyAsync(planning, offLoop));
   }
 
+  /** A plan whose detours are planned on what history knows when they are needed. */
+  PreparedPlan prepare(Cell cell, Choices choices) {
+    return prepare(cell, choices, () -> beliefs(cell).likeliest());
+  }
+
+  private PreparedPlan prepare(Cell cell, Choices choices, Supplier<Estimates> beliefs) {
+    return new PreparedPlan(
+        cell.shape.outline,
+        choices,
+        (given, catalog, amendment) ->
+            plan(
+                cell,
+                () ->
+                    Planner.better(
+                        cell.shape.outline,
+                        catalog,
+                        cell.shapeClass(),
+                        amendment.apply(beliefs.get()),
+                        given)));
+  }
+
+  private PreparedPlan baseline(Cell cell, Choices choices) {
+    return prepare(cell, choices, () -> Estimates.CATALOG);
+  }
+
   Beliefs beliefs(Cell cell) {
     return new Beliefs(cell.fanOuts, shared.get());
   }
@@ -89,7 +115,7 @@ final class Selector {
         Choices stored = Choices.read(new Decoder(decision.choices()));
         Choices costed = cell.cost(selection.catalog(), beliefs(cell).likeliest(), stored);
         double micros = decision.work() > 0 ? decision.work() : costed.costMicros();
-        result = result.running(cell.prepare(costed), Forecast.guess(micros), decision.reason());
+        result = result.running(prepare(cell, costed), Forecast.guess(micros), decision.reason());
       } catch (RuntimeException unfit) {
         LOG.warn(
             "Plan {} does not fit shape {}: {}", decision.plan(), cell.shape.id, unfit.toString());
@@ -118,14 +144,14 @@ final class Selector {
                 return isFresh(known, catalog) ? known : recost(cell, known, catalog);
               } catch (IllegalArgumentException unfit) {
                 LOG.warn("Shape {} runs its baseline", cell.shape.id, unfit);
-                PreparedPlan baseline = cell.prepare(cell.choose(catalog, Estimates.CATALOG));
+                PreparedPlan baseline = baseline(cell, cell.choose(catalog, Estimates.CATALOG));
                 return Selection.ofBaseline(catalog, baseline, "no other plan could be costed", 0);
               }
             }));
   }
 
   private Selection first(Cell cell, Catalog catalog) {
-    PreparedPlan baseline = cell.prepare(cell.choose(catalog, Estimates.CATALOG));
+    PreparedPlan baseline = baseline(cell, cell.choose(catalog, Estimates.CATALOG));
     Selection selection = decided(cell, Selection.ofBaseline(catalog, baseline, "", 0));
     if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
       return selection;
@@ -152,7 +178,7 @@ final class Selector {
     Choices likely = cell.cost(catalog, beliefs.likeliest(), best);
     String reason =
         String.format(Locale.ROOT, "%s %.2g of the work", basis, likely.costMicros() / current);
-    return selection.running(cell.prepare(likely), Forecast.guess(likely.costMicros()), reason);
+    return selection.running(prepare(cell, likely), Forecast.guess(likely.costMicros()), reason);
   }
 
   private Selection recost(Cell cell, Selection old, Catalog catalog) {
@@ -174,7 +200,7 @@ final class Selector {
     Selection next =
         Selection.ofBaseline(
             catalog,
-            cell.prepare(fresh),
+            baseline(cell, fresh),
             "the data changed, and no better plan is known",
             old.era() + 1);
     if (old.pinned()) {
@@ -183,7 +209,7 @@ final class Selector {
     if (old.isLearned()
         && current.costMicros() < cell.cost(catalog, likeliest, fresh).costMicros()) {
       next =
-          next.running(cell.prepare(current), Forecast.guess(current.costMicros()), old.reason());
+          next.running(prepare(cell, current), Forecast.guess(current.costMicros()), old.reason());
     }
     return predicted(cell, next, "the data changed, and its new counts predict");
   }

@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -170,6 +172,22 @@ class DecidingTest {
     search();
 
     assertEquals(1, count("plans_adopted"));
+  }
+
+  @Test
+  void aRunThatBlowsItsBudgetIsPlannedAgainAndGivesTheSameRows() {
+    prepare();
+    select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
+    Execution execution =
+        new Execution(engine, selector, new Recorder(), cell, cell.selected(), query);
+    TestFederation.Rows rows = new TestFederation.Rows();
+
+    Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(rows)));
+
+    assertEquals(PlanSource.REPLANNED, execution.source());
+    assertEquals(cheap.id(), execution.plan().id());
+    assertEquals(stores.select("PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }"), rows.all);
+    assertEquals(1, rows.all.size());
   }
 
   private void pauseAMirroredStore() {

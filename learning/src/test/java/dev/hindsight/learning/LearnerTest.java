@@ -164,7 +164,7 @@ class LearnerTest {
   }
 
   @Test
-  void aRunThatBlowsItsBudgetIsPlannedAgainAndGivesTheSameRows() {
+  void aLearnedPlanThatMeetsAHubGoesAroundItAndGivesTheSameRows() {
     // Each hub has a great many of what its side has few of, and none of the other predicate.
     for (String side : List.of("left", "right")) {
       int store = side.equals("left") ? 2 : 1;
@@ -184,7 +184,7 @@ class LearnerTest {
 
     Answer answer = run(learner, text, false);
 
-    assertEquals(PlanSource.REPLANNED, answer.source());
+    assertTrue(work(text, false) < work(text, true) / 2);
     assertEquals(run(learner, text, true).rows(), answer.rows());
     assertFalse(answer.rows().isEmpty());
   }

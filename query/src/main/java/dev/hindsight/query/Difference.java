@@ -81,8 +81,6 @@ final class Difference {
             1L << store,
             new Pattern(subject, predicate, object, null),
             KEY,
-            Plan.Stage.UNCOUNTED,
-            Long.MAX_VALUE,
             keys.length == 0),
         false);
   }

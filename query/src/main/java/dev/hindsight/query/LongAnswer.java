@@ -1,7 +1,6 @@
 package dev.hindsight.query;
 
 import dev.hindsight.engine.Batch;
-import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.Sink;
 import dev.hindsight.engine.Table;
 import dev.hindsight.engine.TupleSet;
@@ -131,14 +130,7 @@ final class LongAnswer {
             true);
     return new RemoteOperator(
         run.query().catalog(),
-        new Leaves.Dispatch(
-            check,
-            dispatch.stores(),
-            dispatch.route(),
-            dispatch.keySlot(),
-            Plan.Stage.UNCOUNTED,
-            Long.MAX_VALUE,
-            false),
+        new Leaves.Dispatch(check, dispatch.stores(), dispatch.route(), dispatch.keySlot(), false),
         remote.defaultAsNamed);
   }
 }

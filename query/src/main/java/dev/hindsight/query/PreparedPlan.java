@@ -13,6 +13,7 @@ import dev.hindsight.query.plan.Sources;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the summary of
@@ -41,13 +42,21 @@ public final class PreparedPlan {
   private final Choices choices;
   private final String id;
   private final int[] outputs;
+  private final @Nullable Detours detours;
   private volatile List<Variant> variants = List.of();
 
+  /** A plan that keeps to its order across stores, whatever it meets. */
   public PreparedPlan(Outline outline, Choices choices) {
+    this(outline, choices, null);
+  }
+
+  /** A plan that races other plans around the hubs that it meets in stores. */
+  public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Replanner replanner) {
     this.outline = outline;
     this.choices = choices;
     id = HexFormat.of().toHexDigits(choices.id());
     outputs = outline.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
+    detours = replanner != null && outline.mayRunAnotherWay() ? new Detours(this, replanner) : null;
   }
 
   public Outline outline() {
@@ -60,6 +69,10 @@ public final class PreparedPlan {
 
   public String id() {
     return id;
+  }
+
+  public @Nullable Detours detours() {
+    return detours;
   }
 
   int[] outputs() {

@@ -100,6 +100,19 @@ public final class QueryEngine {
       double budgetMicros,
       ToDoubleFunction<RunStats> overrun,
       ResultSink sink) {
+    RunStats stats =
+        run(
+            query,
+            plan,
+            new QueryRun.Budget(budgetMicros, overrun),
+            sink,
+            new Race(this, query, plan, sink));
+    totals.add(stats);
+    return stats;
+  }
+
+  /** The same for any run of a race. */
+  RunStats run(Query query, PreparedPlan plan, QueryRun.Budget budget, ResultSink sink, Race race) {
     Transaction transaction = query.transaction();
     PlanBuilder.Mode mode =
         transaction == null
@@ -117,17 +130,9 @@ public final class QueryEngine {
       }
       try (QueryRun run =
           new QueryRun(
-              federation,
-              query,
-              view,
-              plan.outline().items(),
-              new QueryRun.Budget(budgetMicros, overrun),
-              sink,
-              attempt > 1)) {
+              federation, query, view, plan.outline().items(), budget, sink, attempt > 1)) {
         sink.served(compiled.served());
-        RunStats stats = run.execute(compiled, plan.outputs());
-        totals.add(stats);
-        return stats;
+        return run.execute(compiled, plan.outputs(), race);
       } catch (ShardCall.CutShort failure) {
         if (attempt == MAX_ATTEMPTS || !sink.reset()) {
           throw failure;

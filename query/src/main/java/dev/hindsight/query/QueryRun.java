@@ -8,6 +8,7 @@ import dev.hindsight.engine.Deadline;
 import dev.hindsight.engine.Footprint;
 import dev.hindsight.engine.ShardRun;
 import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
@@ -40,9 +41,14 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
 
-  private static final class GaveUp extends RuntimeException {
-    GaveUp() {
+  /** Ends a run early. */
+  private static final class Left extends RuntimeException {
+    /** Whether another run has given the whole answer. */
+    final boolean overtaken;
+
+    Left(boolean overtaken) {
       super(null, null, false, false);
+      this.overtaken = overtaken;
     }
   }
 
@@ -52,6 +58,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final ResultSink sink;
 
   private final List<ShardCall> calls = new ArrayList<>();
+  private @Nullable Race race;
+  private Work ofDetours = Work.NONE;
   private double limitMicros;
 
   private int openCalls;
@@ -94,7 +102,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     limitMicros = budget.micros;
   }
 
-  RunStats execute(PreparedPlan.Compiled plan, int[] outputs) {
+  RunStats execute(PreparedPlan.Compiled plan, int[] outputs, Race itsRace) {
+    race = itsRace;
     query.deadline().check();
     try {
       plan.operator()
@@ -109,8 +118,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
                 return true;
               });
       return stats(true);
-    } catch (GaveUp _) {
-      return stats(false);
+    } catch (Left left) {
+      return stats(left.overtaken);
     }
   }
 
@@ -216,6 +225,40 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     cells += (long) page.rows() * Math.max(1, width);
   }
 
+  /** How many index entries a replica may read for a look-up before it tells of them. */
+  long quietEntries(@Nullable Lookup lookup) {
+    return race == null || lookup == null || resultRows > 0
+        ? Long.MAX_VALUE
+        : race.quietEntries(lookup);
+  }
+
+  /** Hears that replicas wait before so many entries. It returns only if they are to read them. */
+  void announced(@Nullable Lookup lookup, int keyCount, long entries) {
+    if (race == null || lookup == null || resultRows > 0) {
+      return;
+    }
+    RunStats other = race.around(lookup, keyCount, entries, work());
+    if (other != null) {
+      absorb(other);
+    }
+    if (other != null && other.finished()) {
+      // History must hear of the hub, or this plan would look good for having stopped.
+      count(lookup.item(), 0, rowsIn()[lookup.item()] > 0 ? entries : 0);
+      resultRows = other.resultRows();
+      throw new Left(true);
+    }
+    if (race.isLostAt(entries)) {
+      throw new Left(false);
+    }
+  }
+
+  private void absorb(RunStats other) {
+    ofDetours = ofDetours.plus(other.work());
+    stores |= other.stores();
+    disturbed |= other.disturbed();
+    detoured |= other.detoured();
+  }
+
   void disturbed() {
     disturbed = true;
   }
@@ -232,7 +275,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
       limitMicros = budget.overrun.applyAsDouble(stats(false));
       if (limitMicros <= work().micros()) {
         if (sink.reset()) {
-          throw new GaveUp();
+          throw new Left(false);
         }
         limitMicros = Double.POSITIVE_INFINITY;
       }
@@ -241,13 +284,14 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   private Work work() {
     return new Work(
-        requests,
-        rounds,
-        keys,
-        probes() + remoteProbes,
-        entries() + remoteEntries,
-        cells,
-        rowsPassed() + remoteRows);
+            requests,
+            rounds,
+            keys,
+            probes() + remoteProbes,
+            entries() + remoteEntries,
+            cells,
+            rowsPassed() + remoteRows)
+        .plus(ofDetours);
   }
 
   private RunStats stats(boolean finished) {

@@ -86,6 +86,7 @@ final class RemoteFragment {
               catalog.version(),
               catalog.lastCommit(shard.id()),
               firstPageRows(run),
+              quietEntries(run),
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
               run.footprint() != null,
@@ -109,7 +110,7 @@ final class RemoteFragment {
    * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
    * size, so a short answer may take many. They are asked for in turn, so that all shards work.
    */
-  List<List<Page>> firstPages(QueryRun run, List<Sent> calls) {
+  List<List<Page>> firstPages(QueryRun run, List<Sent> calls, int keyCount) {
     int full = firstPageRows(run);
     // With this many rows in hand from one shard, slower ones are waited for only briefly.
     int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
@@ -120,20 +121,42 @@ final class RemoteFragment {
     boolean more = true;
     for (int turn = 0; more && (turn < BRIEF_TURNS || most < enough); turn++) {
       more = false;
+      long announced = 0;
+      long read = 0;
       for (int i = 0; i < rows.length; i++) {
         if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
           Page page = nextPage(run, calls.get(i), full);
           pages.get(i).add(page);
           rows[i] += page.rows();
           most = Math.max(most, rows[i]);
+          announced += page.announced();
+          read += page.announced() == 0 ? page.entries() : 0;
           if (rows[i] < full && !page.isLast()) {
-            calls.get(i).call.readAhead(full);
             more = true;
+            if (page.announced() == 0) {
+              calls.get(i).call.readAhead(full);
+            }
+          }
+        }
+      }
+      if (announced > 0) {
+        run.announced(dispatch.lookup(), keyCount, announced + read);
+        for (int i = 0; i < rows.length; i++) {
+          if (rows[i] < full) {
+            calls.get(i).call.readAhead(full);
           }
         }
       }
     }
     return pages;
+  }
+
+  /** A hub may lie in one store or be spread over all. Under a LIMIT it is not read whole. */
+  private long quietEntries(QueryRun run) {
+    long inAll = run.quietEntries(dispatch.lookup());
+    return inAll == Long.MAX_VALUE || dispatch.pageRows() != Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : (long) (inAll / Math.sqrt(Long.bitCount(dispatch.stores())));
   }
 
   int firstPageRows(QueryRun run) {

@@ -93,7 +93,7 @@ final class RemoteOperator implements Operator {
       memory.unreadKeys = 0;
       return memory.rows.join(run, keyed, unkeyed);
     }
-    List<List<Page>> pages = remote.firstPages(run, pending);
+    List<List<Page>> pages = remote.firstPages(run, pending, Math.max(1, memory.unreadKeys));
     boolean complete = true;
     for (List<Page> own : pages) {
       complete &= own.getLast().isLast();

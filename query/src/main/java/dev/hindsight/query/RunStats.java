@@ -21,4 +21,9 @@ public record RunStats(
     long resultRows,
     boolean finished,
     boolean disturbed,
-    boolean detoured) {}
+    boolean detoured) {
+
+  public RunStats withWork(Work other) {
+    return new RunStats(rowsIn, rowsOut, other, stores, resultRows, finished, disturbed, detoured);
+  }
+}

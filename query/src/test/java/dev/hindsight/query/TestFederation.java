@@ -38,6 +38,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -239,7 +240,10 @@ public final class TestFederation implements Network, AutoCloseable {
       if (run(
               engine,
               query,
-              new PreparedPlan(outline, choices),
+              new PreparedPlan(
+                  outline,
+                  choices,
+                  (_, _, _) -> Optional.of(Planner.random(outline, catalog, random))),
               random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
               rows)
           .finished()) {

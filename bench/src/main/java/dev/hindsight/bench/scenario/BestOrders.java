@@ -36,6 +36,7 @@ public final class BestOrders {
   private final List<ModelTraffic.Draw> draws;
   private final Targets targets;
   private int moment;
+  private String options = "";
 
   /** Measures so many queries at each moment. */
   public BestOrders(Driver driver, Workload workload, int queries, Targets targets) {
@@ -49,6 +50,7 @@ public final class BestOrders {
 
   /** Measures at once, after 30 s and 2 minutes of traffic, and after the bulk file, if any. */
   public void run(Load load, Driver.Listener progress) throws IOException {
+    options = Load.fields(false, load.copiesOff(), false);
     measure("at first", Double.POSITIVE_INFINITY, false);
     targets.keep(driver.run(load.lasting(0, EARLY_SECONDS), progress));
     measure("after 30 s", EARLY_REGRET, false);
@@ -87,9 +89,9 @@ public final class BestOrders {
                 count));
   }
 
-  private static Reads analyze(Endpoint gateway, ModelTraffic.Draw draw) throws IOException {
+  private Reads analyze(Endpoint gateway, ModelTraffic.Draw draw) throws IOException {
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    gateway.post("explain?analyze=true", Endpoint.FORM, draw.query().form(), answer);
+    gateway.post("explain?analyze=true" + options, Endpoint.FORM, draw.query().form(), answer);
     JsonNode actual = new ObjectMapper().readTree(answer.toByteArray()).path("actual");
     return new Reads(actual.path("indexLookups").asLong(), actual.path("indexEntries").asLong());
   }

@@ -51,6 +51,11 @@ final class Cursors {
     }
   }
 
+  /** Whether what room is left should be kept for long results. */
+  boolean isCrowded() {
+    return waiting.size() > MAX_WAITING / 2;
+  }
+
   int size() {
     return waiting.size();
   }

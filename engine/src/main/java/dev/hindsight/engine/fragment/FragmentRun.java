@@ -43,6 +43,7 @@ final class FragmentRun extends ShardRun {
   private int rows;
   private long pageStartNanos = System.nanoTime();
 
+  private long announced;
   private long reportedProbes;
   private long reportedEntries;
   private long reportedPassed;
@@ -101,6 +102,14 @@ final class FragmentRun extends ShardRun {
     } else {
       deadline.check();
       Fiber.breathe();
+    }
+  }
+
+  @Override
+  protected void announce(long entries) {
+    if (!cursors.isCrowded()) {
+      announced = entries;
+      turnPage();
     }
   }
 
@@ -206,7 +215,9 @@ final class FragmentRun extends ShardRun {
     Encoder out = new Encoder(64).fixed(cursor).number(rows);
     out.number(probes() - reportedProbes)
         .number(entries() - reportedEntries)
-        .number(rowsPassed() - reportedPassed);
+        .number(rowsPassed() - reportedPassed)
+        .number(announced);
+    announced = 0;
     reportedProbes = probes();
     reportedEntries = entries();
     reportedPassed = rowsPassed();

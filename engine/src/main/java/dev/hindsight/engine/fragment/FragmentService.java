@@ -104,6 +104,7 @@ public final class FragmentService implements Network.Handler {
                     cursors,
                     first);
 
+            run.announcePast(header.quietEntries());
             run.execute(code.operator(), in);
           } catch (RuntimeException failure) {
             first.reply().completeExceptionally(HindsightException.of(failure));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's answer: the next rows of a fragment, and the work done since the last page.
  *
  * <pre>
- * cursor (0 after the last page), rows, probes, entries, rows passed,
+ * cursor (0 after the last page), rows, probes, entries, rows passed, entries announced,
  * (item + 1, rows in, rows out)* 0, whether a footprint follows (only on the last page),
  * for each row: its key's number, and for each output 0 (unbound), 1 and a term, or 2 + the
  * number of a term that came earlier in the page
@@ -37,6 +37,7 @@ public final class Page {
   private final long probes;
   private final long entries;
   private final long passed;
+  private final long announced;
   private @Nullable BitSet dropped;
 
   public Page(byte[] reply) {
@@ -46,6 +47,7 @@ public final class Page {
     probes = in.number();
     entries = in.number();
     passed = in.number();
+    announced = in.number();
   }
 
   public boolean isLast() {
@@ -66,6 +68,11 @@ public final class Page {
 
   public long entries() {
     return entries;
+  }
+
+  /** About how many index entries the replica will read for one pattern if it goes on, or 0. */
+  public long announced() {
+    return announced;
   }
 
   public long passed() {

@@ -30,6 +30,8 @@ public final class Requests {
   /**
    * What an OPEN says before its fragment.
    *
+   * @param quietEntries a pattern with more matches ends the page, and is announced before it is
+   *     read
    * @param footprint whether to report what the fragment read
    * @param ofLongQuery whether the query has computed for long, so that its work gives way
    */
@@ -38,6 +40,7 @@ public final class Requests {
       long version,
       long lastCommit,
       int pageRows,
+      long quietEntries,
       long millisLeft,
       long nowMillis,
       boolean footprint,
@@ -49,6 +52,7 @@ public final class Requests {
           in.number(),
           in.number(),
           in.natural(),
+          in.bool() ? in.number() : Long.MAX_VALUE,
           in.number(),
           in.number(),
           in.bool(),
@@ -58,7 +62,11 @@ public final class Requests {
     /** Writes the kind of request, and then this. */
     public Encoder write(Encoder out) {
       out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
-      out.number(pageRows).number(Math.max(0, millisLeft)).number(nowMillis);
+      out.number(pageRows).bool(quietEntries != Long.MAX_VALUE);
+      if (quietEntries != Long.MAX_VALUE) {
+        out.number(quietEntries);
+      }
+      out.number(Math.max(0, millisLeft)).number(nowMillis);
       return out.bool(footprint).bool(ofLongQuery);
     }
   }

@@ -1,7 +1,6 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Operand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +56,9 @@ final class CostModel {
     int cells = item.variables().possible().minus(keys).size();
     Flow next;
     if (item.operation() instanceof Pattern pattern) {
+      Lookup lookup = Lookup.of(item, pattern, keys);
+      double least = estimates.leastMatches(lookup);
+      fanOut = whole ? Math.max(fanOut, least) : fanOut;
       next = cardinalities.after(item, pattern, flow, fanOut);
       double fetched =
           whole
@@ -68,9 +70,11 @@ final class CostModel {
                       entry,
                       cardinalities.signature(item, pattern, flow, keys, true)),
                   cardinalities.fanOut(item, pattern, flow, keys));
+      fetched = Math.max(fetched, least);
       double probes = flow.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
-      micros += joins || local ? 0 : dispatch(item, pattern, keys, keyCount, fetched);
+      micros +=
+          joins || local ? 0 : dispatch(item, pattern, lookup, keys.size(), keyCount, fetched);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
     } else {
       next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);
@@ -105,13 +109,14 @@ final class CostModel {
    * The cost of sending keys: to one shard of each store if they have the subject, else to all. Key
    * filters keep back those that a shard does not hold, and so whole requests.
    */
-  private double dispatch(Item item, Pattern pattern, Slots keys, double keyCount, double fetched) {
-    boolean bySubject = isKey(pattern.subject(), keys);
+  private double dispatch(
+      Item item, Pattern pattern, Lookup lookup, int keyWidth, double keyCount, double fetched) {
+    boolean bySubject = lookup.bySubject();
     long stores = sources.of(item.id());
     double passing = 1;
     if (estimates.filtersKeys()
         && pattern.fixedPredicate() != null
-        && (bySubject || isKey(pattern.object(), keys))) {
+        && (bySubject || lookup.byObject())) {
       double holders =
           Math.max(
               Math.min(1, fetched),
@@ -129,12 +134,7 @@ final class CostModel {
     return Math.min(1, requests) * Work.ROUND_MICROS
         + requests * Work.REQUEST_MICROS
         + keyCount
-            * (copies * keys.size() * Work.KEY_MICROS
-                + Math.max(0, copies - 1) * Work.PROBE_MICROS);
-  }
-
-  private static boolean isKey(Operand place, Slots keys) {
-    return !(place instanceof Operand.Variable) || keys.has(place);
+            * (copies * keyWidth * Work.KEY_MICROS + Math.max(0, copies - 1) * Work.PROBE_MICROS);
   }
 
   private long signature(Item item, Flow flow) {

@@ -11,6 +11,32 @@ public interface Estimates {
    */
   double fanOut(Step step, double fromCatalog);
 
+  /** The matches for each key that a look-up is known to have at least. */
+  default double leastMatches(Lookup lookup) {
+    return 0;
+  }
+
+  /** The same beliefs, having seen that a look-up leads to a hub. */
+  default Estimates withHub(Lookup hub, double matchesPerKey) {
+    Estimates beliefs = this;
+    return new Estimates() {
+      @Override
+      public double fanOut(Step step, double fromCatalog) {
+        return beliefs.fanOut(step, fromCatalog);
+      }
+
+      @Override
+      public double leastMatches(Lookup lookup) {
+        return lookup.equals(hub) ? matchesPerKey : beliefs.leastMatches(lookup);
+      }
+
+      @Override
+      public boolean filtersKeys() {
+        return beliefs.filtersKeys();
+      }
+    };
+  }
+
   /** Whether keys go only to stores that hold them, as key filters see to under learning. */
   default boolean filtersKeys() {
     return this != CATALOG;

@@ -2,6 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Plan;
 import dev.hindsight.engine.fragment.Fragment;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ public interface Leaves {
    * @param firstItem the item that replicas count first in it, or {@code UNCOUNTED}
    * @param pageRows how many rows to ask for at first
    * @param forgets whether the run may forget all terms between two pages
+   * @param lookup what it begins with, if that is a pattern of the shape
    */
   record Dispatch(
       Fragment fragment,
@@ -23,7 +25,14 @@ public interface Leaves {
       int keySlot,
       int firstItem,
       long pageRows,
-      boolean forgets) {}
+      boolean forgets,
+      @Nullable Lookup lookup) {
+    /** For a fragment that stands for no item, and gives all its rows. */
+    public Dispatch(
+        Fragment fragment, long stores, @Nullable Pattern route, int keySlot, boolean forgets) {
+      this(fragment, stores, route, keySlot, Plan.Stage.UNCOUNTED, Long.MAX_VALUE, forgets, null);
+    }
+  }
 
   Operator remote(Dispatch dispatch);
 

@@ -121,6 +121,12 @@ public final class Outline {
     return local;
   }
 
+  /** Whether it has patterns to reorder, and no other endpoint would notice a second start. */
+  public boolean mayRunAnotherWay() {
+    return items.stream().filter(item -> item.operation() instanceof Pattern).count() > 1
+        && items.stream().noneMatch(item -> item.operation() instanceof Operation.Service);
+  }
+
   /** The item in words, with no query's constants. */
   public String describe(int item) {
     return switch (items.get(item).operation()) {

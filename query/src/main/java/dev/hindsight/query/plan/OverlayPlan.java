@@ -29,9 +29,7 @@ final class OverlayPlan {
     for (int i = 0; i < places.size(); i++) {
       stages.add(Plan.Stage.uncounted(new Plan.Bind(quad[i], places.get(i))));
     }
-    var dispatch =
-        new Leaves.Dispatch(
-            fragment, stores, stored, keySlot, Plan.Stage.UNCOUNTED, Long.MAX_VALUE, false);
+    var dispatch = new Leaves.Dispatch(fragment, stores, stored, keySlot, false);
     stages.add(
         Plan.Stage.uncounted(
             new Plan.External(leaves.overlay(dispatch, pattern.graph() != null, origin))));

@@ -209,7 +209,8 @@ public final class PlanBuilder {
             keySlot,
             inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
             demand.rows(),
-            demand.forgets());
+            demand.forgets(),
+            route == null ? null : Lookup.of(item, route, keys));
     Plan sent = new Plan.External(leaves.remote(dispatch));
     return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -79,6 +80,14 @@ public final class Planner {
           }
           return List.of(option);
         });
+  }
+
+  /** A plan that promises under half the work of a given one, if there is one. */
+  public static Optional<Choices> better(
+      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices given) {
+    double micros = cost(outline, catalog, shapeClass, estimates, given).costMicros();
+    return Optional.of(choose(outline, catalog, shapeClass, estimates))
+        .filter(best -> 2 * best.costMicros() < micros);
   }
 
   /** Any legal plan, apt to change its order as it runs, for showing that no answer changes. */

@@ -107,8 +107,6 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
                       mask,
                       pattern,
                       keySlot,
-                      Plan.Stage.UNCOUNTED,
-                      Long.MAX_VALUE,
                       forgets && fragment.plan() == match && fragment.keys().length == 0));
       count.counts.add(
           remote.apply(

@@ -21,6 +21,19 @@ public record Work(
   public static final double CELL_MICROS = 0.38;
   public static final double ROW_MICROS = 0.04;
 
+  public static final Work NONE = new Work(0, 0, 0, 0, 0, 0, 0);
+
+  public Work plus(Work other) {
+    return new Work(
+        requests + other.requests,
+        rounds + other.rounds,
+        keys + other.keys,
+        probes + other.probes,
+        entries + other.entries,
+        cells + other.cells,
+        rows + other.rows);
+  }
+
   /** About the CPU time that this work takes. */
   public double micros() {
     return requests * REQUEST_MICROS
