@@ -2,8 +2,10 @@ package dev.hindsight.gateway;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.commit.Writer;
-import dev.hindsight.copy.Placement;
 import dev.hindsight.copy.ServingCopies;
+import dev.hindsight.copy.placement.Demands;
+import dev.hindsight.copy.placement.Membership;
+import dev.hindsight.copy.placement.Reporter;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Callers;
@@ -14,6 +16,8 @@ import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.HeadStart;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
+import dev.hindsight.gateway.forward.Forwarder;
+import dev.hindsight.gateway.forward.HolderService;
 import dev.hindsight.gateway.http.CertificateWatch;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
@@ -32,6 +36,7 @@ import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultCache;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Service;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -98,13 +104,14 @@ public final class Gateway implements AutoCloseable {
 
     Admission admission = new Admission(network.loops());
     Readiness readiness = new Readiness(network, ledger);
+    Membership membership = new Membership(network.self(), gateways, settings.copies());
     copies =
         ServingCopies.start(
             network,
             ledger,
             gateways,
             settings.copies(),
-            Placement.everything(settings.copies(), gateways),
+            membership,
             settings.scratch().resolve("copies"));
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
@@ -129,6 +136,14 @@ public final class Gateway implements AutoCloseable {
             parsers);
     audit = new AuditLog(settings.auditFile());
     probes = new Probes(backend, readiness, fleet);
+    Demands demands = new Demands();
+    Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
+    network.serve(
+        Service.PLACEMENT,
+        request -> CompletableFuture.supplyAsync(() -> reporter.answer(request), workers));
+    network.serve(Service.FORWARD, new HolderService(backend, learner, demands));
+    Forwarder forwarder = new Forwarder(network, gateways, backend, membership, demands);
+
     Metrics metrics =
         new Metrics(
             admission,
@@ -139,6 +154,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(engine.metrics());
               all.putAll(headStart.metrics());
               all.putAll(served.metrics());
+              all.putAll(forwarder.metrics());
               all.put("hindsight_copy_bytes", copies.status().bytes());
               all.put("hindsight_copy_builds_total", copies.status().builds());
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
@@ -149,11 +165,20 @@ public final class Gateway implements AutoCloseable {
             });
     router =
         new Router(
-            backend, learner, policies, readiness, probes, metrics, audit, settings.graphBase());
+            backend,
+            learner,
+            forwarder,
+            policies,
+            readiness,
+            probes,
+            metrics,
+            audit,
+            settings.graphBase());
     try {
       server =
           new HttpServer(
               address, network.loops(), certificate == null ? null : certificate.context(), router);
+
     } catch (HindsightException cannotListen) {
       stopParts();
       throw cannotListen;

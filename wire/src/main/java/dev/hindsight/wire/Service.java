@@ -12,5 +12,7 @@ public enum Service {
   RELAY,
   RELAYED_COMMAND,
   EXTRACT,
-  COPY
+  COPY,
+  PLACEMENT,
+  FORWARD
 }

@@ -10,6 +10,7 @@ import dev.hindsight.cli.deploy.Authority;
 import dev.hindsight.cli.deploy.Host;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -132,7 +133,7 @@ public final class Node {
       Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
     }
     if (self.has(Role.PLANNER)) {
-      startPlanner(folder.of(Role.PLANNER), network);
+      startPlanner(folder.of(Role.PLANNER), network, ledger);
     }
     if (self.has(Role.REPLICA)) {
       startReplica(folder.of(Role.REPLICA), network, ledger);
@@ -180,9 +181,19 @@ public final class Node {
     waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
-  private void startPlanner(Path folder, Network network) {
+  private void startPlanner(Path folder, Network network, LedgerClient ledger) {
     PlannerServer planner =
         keep(PlannerServer.start(folder, config.namesWith(Role.PLANNER), network));
+    keep(
+        new PlacementLoop(
+            network,
+            ledger,
+            config.namesWith(Role.PLANNER),
+            config.namesWith(Role.GATEWAY),
+            config.nodesWith(Role.GATEWAY).stream()
+                .collect(
+                    Collectors.toMap(NodeConfig::name, node -> Objects.toString(node.zone(), ""))),
+            PlacementLoop.USUAL_ROUND));
     waits.add(() -> planner.ready().isDone() ? Stream.empty() : Stream.of("planner: replaying"));
   }
 

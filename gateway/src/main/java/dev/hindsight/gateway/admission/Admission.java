@@ -33,7 +33,8 @@ public final class Admission {
     LIGHT,
     WRITE,
     HEAVY,
-    LOAD
+    LOAD,
+    FORWARDED
   }
 
   private record StoreOnLoop(String store, EventExecutor loop) {}
@@ -55,7 +56,12 @@ public final class Admission {
       Lane.Clock own = clockOf(loop);
       lanes.put(
           loop,
-          List.of(new Lane("requests", QUICK, own), new Lane("writes", QUICK, own), heavy, loads));
+          List.of(
+              new Lane("requests", QUICK, own),
+              new Lane("writes", QUICK, own),
+              heavy,
+              loads,
+              new Lane("forwarded queries", QUICK, own)));
     }
     for (int i = 0; i < CONTENDED_LANES; i++) {
       contended.add(new Lane("updates of the same data", CONTENDED, shared));

@@ -38,7 +38,7 @@ public final class Call implements AutoCloseable {
   public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
   /** Parsing a text longer than this would hold up the event loop. */
-  private static final int LONG_TEXT_CHARACTERS = 8 << 10;
+  public static final int LONG_TEXT_CHARACTERS = 8 << 10;
 
   private static final int LISTED_CHARACTERS = 2000;
 
@@ -86,6 +86,11 @@ public final class Call implements AutoCloseable {
 
   public Caller caller() {
     return caller;
+  }
+
+  /** Equal for callers that share a turn in a lane. */
+  public Object client() {
+    return client;
   }
 
   /** The caller's rights as of this call's snapshot. */
@@ -272,11 +277,16 @@ public final class Call implements AutoCloseable {
                 backend.parsers()));
   }
 
-  /** The query as this caller may run it, on this call's snapshot. */
-  public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
+  /** Notes the shape of the call's first query. */
+  public void name(ParsedQuery parsed) {
     if (shape.isEmpty()) {
       shape = parsed.shape().id();
     }
+  }
+
+  /** The query as this caller may run it, on this call's snapshot. */
+  public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
+    name(parsed);
     return new Query(
         parsed.shape(),
         parsed.parameters(),

@@ -19,7 +19,7 @@ public final class RunningCalls {
     calls.remove(call);
   }
 
-  int size() {
+  public int size() {
     return calls.size();
   }
 

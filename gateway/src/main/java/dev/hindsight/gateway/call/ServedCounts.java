@@ -20,6 +20,11 @@ public final class ServedCounts {
     return counts.get(by.ordinal()).sum();
   }
 
+  /** In the order of {@link Served}. */
+  public List<Long> all() {
+    return counts.stream().map(LongAdder::sum).toList();
+  }
+
   /** By their names in the Prometheus text format. */
   public Map<String, Number> metrics() {
     return Stream.of(Served.values())

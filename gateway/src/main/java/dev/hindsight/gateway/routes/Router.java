@@ -8,6 +8,7 @@ import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.learning.Learner;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -31,6 +32,7 @@ public final class Router implements Consumer<Exchange> {
   public Router(
       Backend backend,
       Learner learner,
+      Forwarder forwarder,
       Policies policies,
       Readiness readiness,
       Probes probes,
@@ -43,7 +45,8 @@ public final class Router implements Consumer<Exchange> {
     this.readiness = readiness;
     this.probes = probes;
     this.audit = audit;
-    sparql = new SparqlRoutes(learner);
+
+    sparql = new SparqlRoutes(learner, forwarder);
     graphs = new GraphRoutes(graphBase);
     admin = new AdminRoutes(learner);
   }

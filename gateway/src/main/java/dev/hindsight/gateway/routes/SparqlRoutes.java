@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
@@ -27,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes a query in the same ways. */
-record SparqlRoutes(Learner learner) {
+record SparqlRoutes(Learner learner, Forwarder forwarder) {
   private static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
@@ -117,7 +118,7 @@ record SparqlRoutes(Learner learner) {
       return;
     }
     try {
-      Answer answer = answer(call, parsed, dataset);
+      Answer answer = answer(call, text, parsed, dataset);
       answer.finish();
       call.backend().served().add(answer.served());
     } finally {
@@ -126,13 +127,14 @@ record SparqlRoutes(Learner learner) {
   }
 
   private static void label(Call call) {
-    call.exchange()
-        .response()
-        .header(Call.VERSION, call.catalog().version())
-        .header(SHAPE, call.shape());
+    label(call, call.catalog().version());
   }
 
-  private static Answer answer(Call call, ParsedQuery parsed, Dataset dataset) {
+  private static void label(Call call, long version) {
+    call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.shape());
+  }
+
+  private Answer answer(Call call, String text, ParsedQuery parsed, Dataset dataset) {
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       Query query = call.admit(parsed, dataset);
@@ -148,7 +150,13 @@ record SparqlRoutes(Learner learner) {
                 exchange,
                 format,
                 parsed.form() == ParsedQuery.Form.ASK ? null : parsed.variables());
-    if (call.backend().headStart().fill(call, () -> call.query(parsed, dataset, null), answer)) {
+    Forwarder.Reply forwarded = forwarder.run(call, text, parsed, dataset);
+    if (forwarded != null) {
+      label(call, forwarded.version());
+      forwarded.passRows(answer);
+    } else if (call.backend()
+        .headStart()
+        .fill(call, () -> call.query(parsed, dataset, null), answer)) {
       label(call);
     } else {
       Query query = call.admit(parsed, dataset);

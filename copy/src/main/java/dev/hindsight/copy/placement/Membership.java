@@ -1,0 +1,87 @@
+package dev.hindsight.copy.placement;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.Placement;
+import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.Sizes;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one gateway makes of the published groups: its own share, and where to find the rest. */
+public final class Membership implements Placement {
+  private record Read(Map<String, String> settings, @Nullable String head, Groups groups) {}
+
+  private final String self;
+  private final CopySettings settings;
+  private final Placement everything;
+  private volatile Read read = new Read(Map.of(), null, Groups.NONE);
+
+  /** All gateways as one group, while everything fits. */
+  private volatile Groups alike = Groups.NONE;
+
+  public Membership(String self, List<String> gateways, CopySettings settings) {
+    this.self = self;
+    this.settings = settings;
+    everything = Placement.everything(settings, gateways);
+  }
+
+  /** False if the operator has switched copies off. */
+  public boolean wantsCopies() {
+    return settings.limitBytes() > 0;
+  }
+
+  /** The same object until the groups change. For any thread. */
+  public Groups groups(Catalog catalog) {
+    Groups published = published(catalog);
+    return published.all().isEmpty() ? alike : published;
+  }
+
+  private Groups published(Catalog catalog) {
+    Read last = read;
+    Map<String, String> now = catalog.settings();
+    if (last.settings != now) {
+      String head = GroupSettings.head(now);
+      last =
+          new Read(
+              now, head, Objects.equals(head, last.head) ? last.groups : GroupSettings.read(now));
+      read = last;
+    }
+    return last.groups;
+  }
+
+  @Override
+  public Assignment assign(Catalog catalog, Sizes sizes) {
+    Groups published = published(catalog);
+    Group own = published.of(self);
+    if (own == null) {
+      Assignment whole = everything.assign(catalog, sizes);
+      boolean fits = !whole.scope().equals(Scope.NOTHING);
+      List<Group> one =
+          fits ? List.of(new Group(whole.scope(), whole.holders(), List.of(), 1)) : List.of();
+      if (!one.equals(alike.all())) {
+        alike = new Groups(one, whole.reason());
+      }
+      List<Group> wanted = published.wanted();
+      if (fits || wanted.isEmpty()) {
+        return whole;
+      }
+      // The planners have not heard of this gateway yet.
+      own = wanted.get(Math.floorMod(self.hashCode(), wanted.size()));
+    }
+    if (!isAllowed(own.scope(), catalog)) {
+      return new Assignment(Scope.NOTHING, List.of(self), "its group was made for other settings");
+    }
+    return new Assignment(
+        own.scope(),
+        own.holders(),
+        "its group covers %.1f%% of the queries".formatted(100 * own.share()));
+  }
+
+  /** A placement outlives a restart, which may have changed what can be copied. */
+  private boolean isAllowed(Scope scope, Catalog catalog) {
+    return wantsCopies() && (scope.anyStores() & ~settings.copiedStores(catalog.layout())) == 0;
+  }
+}

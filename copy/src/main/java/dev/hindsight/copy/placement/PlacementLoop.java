@@ -1,0 +1,105 @@
+package dev.hindsight.copy.placement;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A planner's part in placement: it asks the gateways, lets the placer decide, and publishes. */
+public final class PlacementLoop implements AutoCloseable {
+  public static final Duration USUAL_ROUND = Duration.ofSeconds(8);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementLoop.class);
+
+  private final Network network;
+  private final LedgerClient ledger;
+  private final int rank;
+  private final List<String> gateways;
+  private final Placer placer;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("placement").factory());
+
+  /** Whether the catalog is known to hold no groups. */
+  private boolean withdrawn;
+
+  /**
+   * Starts its rounds.
+   *
+   * @param planners the names of all planners, this one too
+   * @param zones the zone of each gateway that has one
+   */
+  public PlacementLoop(
+      Network network,
+      LedgerClient ledger,
+      List<String> planners,
+      List<String> gateways,
+      Map<String, String> zones,
+      Duration round) {
+    this.network = network;
+    this.ledger = ledger;
+    this.gateways = gateways;
+    rank = planners.indexOf(network.self()) + 1;
+    placer = new Placer(zones);
+    thread.scheduleWithFixedDelay(
+        this::tryRound, round.toMillis(), round.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void tryRound() {
+    try {
+      round();
+    } catch (HindsightException failure) {
+      LOG.info("The serving copies stay as they are: {}", failure.getMessage());
+    } catch (RuntimeException failure) {
+      LOG.error("Placement skipped a round", failure);
+    }
+  }
+
+  private void round() {
+    Traffic traffic = new Traffic();
+    Map<String, Report> reports =
+        Reporter.ask(
+            network,
+            gateways,
+            rank,
+            in -> {
+              Report report = Report.decode(in);
+              traffic.addAll(Traffic.decode(in));
+              return report;
+            });
+    if (2 * reports.size() < gateways.size() || reports.isEmpty()) {
+      return;
+    }
+    placer.hear(gateways, reports, traffic);
+    if (withdrawn && placer.isIdle()) {
+      return;
+    }
+    Catalog catalog = Fiber.await(ledger.snapshot());
+    Groups present = GroupSettings.read(catalog.settings());
+    Groups next = placer.decide(catalog, present);
+    if (!next.equals(present)) {
+      for (Change change : GroupSettings.write(next, catalog.settings(), catalog.version())) {
+        Fiber.await(ledger.amend(change));
+      }
+      if (!next.reason().equals(present.reason())) {
+        LOG.info("Serving copies are now in {} groups: {}", next.wanted().size(), next.reason());
+      }
+    }
+    withdrawn = next.all().isEmpty();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}

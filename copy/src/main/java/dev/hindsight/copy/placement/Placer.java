@@ -1,0 +1,247 @@
+package dev.hindsight.copy.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.Scope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, round by round, whether the groups should change. It does no I/O and has no clock.
+ *
+ * <p>Better groups are first only a proposal, which is judged on the next round's queries. So luck
+ * in a sample moves nothing. The larger the copies, the more rounds in a row a proposal must win.
+ */
+final class Placer {
+  /** Of a gateway's limit. The rest is for growth, and for bulk loads on their way in. */
+  static final double FILLED = 0.85;
+
+  /** A group past this share of the limit is packed anew before its holders have to drop it. */
+  private static final double OUTGROWN = 0.97;
+
+  /** A gateway that is silent for fewer rounds is only paused or restarting. */
+  static final int ROUNDS_UNTIL_GONE = 36;
+
+  /** Rounds with fewer queries count together. */
+  private static final int LEAST_QUERIES = 40;
+
+  /** History fades as fast as new queries come, to a half in this many. */
+  private static final double HALF_LIFE_QUERIES = 5000;
+
+  private static final long BYTES_PER_WIN = 400 << 20;
+
+  /** While the present groups cost what they did, a search is made only this often. */
+  private static final int ROUNDS_PER_SEARCH = 16;
+
+  private static final double NOTABLE_RISE = 1.04;
+
+  private final Map<String, String> zones;
+  private final Map<String, Report> reports = new HashMap<>();
+  private final Map<String, Integer> silences = new HashMap<>();
+  private final Calibration calibration = new Calibration();
+  private final Traffic history = new Traffic();
+  private Traffic fresh = new Traffic();
+  private @Nullable List<Group> proposal;
+  private int wins;
+  private double searchedCost;
+  private int roundsSinceSearch;
+
+  /** It is told each gateway's zone, where there are any. */
+  Placer(Map<String, String> zones) {
+    this.zones = zones;
+  }
+
+  /** Takes in the reports of the gateways that answered, and their queries since the last round. */
+  void hear(List<String> gateways, Map<String, Report> answered, Traffic traffic) {
+    for (String gateway : gateways) {
+      silences.merge(gateway, 1, Integer::sum);
+    }
+    answered.keySet().forEach(silences::remove);
+    reports.putAll(answered);
+    fresh.addAll(traffic);
+  }
+
+  /** Whether no gateway has run out of room or been sent a query that its copy did not cover. */
+  boolean isIdle() {
+    return fresh.seen().isEmpty()
+        && history.seen().isEmpty()
+        && reports.values().stream()
+            .allMatch(report -> report.allFits() || report.limitBytes() == 0);
+  }
+
+  /** The groups from now on, which are usually the present ones. */
+  Groups decide(Catalog catalog, Groups present) {
+    calibration.learn(reports.values());
+    long copiedStores =
+        reports.values().stream().mapToLong(Report::copiedStores).reduce(-1, (a, b) -> a & b);
+    Pieces pieces = new Pieces(catalog, copiedStores, calibration::stretch);
+    List<String> cramped = cramped(present, pieces.bytes(pieces.of(Scope.whole(-1))));
+    if (cramped.isEmpty()) {
+      fresh = new Traffic();
+      history.seen().clear();
+      return Groups.NONE;
+    }
+    if (fresh.queries() < LEAST_QUERIES || cramped.stream().noneMatch(reports::containsKey)) {
+      return withLeavers(present.wanted(), present, present.reason());
+    }
+    long limit =
+        cramped.stream()
+            .filter(reports::containsKey)
+            .mapToLong(gateway -> report(gateway).limitBytes())
+            .min()
+            .orElseThrow();
+    Seating seating = new Seating(cramped, zones);
+    List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
+    List<Scope> sound =
+        seated.stream()
+            .map(Group::scope)
+            .filter(
+                scope -> pieces.mayCopy(scope) && bytes(scope, catalog, pieces) <= OUTGROWN * limit)
+            .toList();
+    String fault = fault(seated, sound, seating);
+
+    Traffic latest = fresh;
+    fresh = new Traffic();
+    latest.trim();
+    Search trial = new Search(new Workload(latest, pieces), seating, seated);
+    wins = proposal != null && trial.isWorthChangingTo(proposal) ? wins + 1 : 0;
+    remember(latest);
+    Search search = new Search(new Workload(history, pieces), seating, seated);
+    if (fault != null || isSearchDue(search)) {
+      long room = (long) (FILLED * limit / calibration.overrun(seated, catalog, pieces));
+      List<Group> best = search.best(sound, room);
+      proposal = search.isWorthChangingTo(best) ? best : null;
+      searchedCost = search.presentCost();
+      roundsSinceSearch = 0;
+      if (fault != null
+          || (proposal != null && wins > (seated.isEmpty() ? 0 : limit / BYTES_PER_WIN))) {
+        proposal = null;
+        searchedCost = 0;
+        String why =
+            fault != null
+                ? fault
+                : seated.isEmpty() ? "the data does not fit" : "the queries changed";
+        return withLeavers(withAbsent(best, present), present, why + ": " + search.describe(best));
+      }
+    }
+    return withLeavers(present.wanted(), present, present.reason());
+  }
+
+  /** The gateways that cannot hold everything. One in a group leaves it only with room to spare. */
+  private List<String> cramped(Groups present, long wholeBytes) {
+    return Stream.concat(
+            reports.keySet().stream(),
+            present.wanted().stream().flatMap(group -> group.holders().stream()))
+        .distinct()
+        .filter(gateway -> !isGone(gateway))
+        .filter(
+            gateway -> {
+              Report report = reports.get(gateway);
+              return report == null
+                  || (report.limitBytes() > 0
+                      && (!report.allFits()
+                          || wholeBytes
+                              > report.limitBytes()
+                                  * (present.of(gateway) == null ? 1.1 : FILLED)));
+            })
+        .sorted()
+        .toList();
+  }
+
+  private boolean isGone(String gateway) {
+    return silences.getOrDefault(gateway, reports.containsKey(gateway) ? 0 : ROUNDS_UNTIL_GONE)
+        >= ROUNDS_UNTIL_GONE;
+  }
+
+  private Report report(String gateway) {
+    return requireNonNull(reports.get(gateway));
+  }
+
+  private long bytes(Scope scope, Catalog catalog, Pieces pieces) {
+    long print = Report.print(scope);
+    return reports.values().stream()
+        .filter(report -> report.held() == print)
+        .mapToLong(Report::bytes)
+        .min()
+        .orElseGet(() -> calibration.bytes(scope, catalog, pieces));
+  }
+
+  /** Why the present groups cannot stay as they are, whatever the queries. */
+  private static @Nullable String fault(List<Group> seated, List<Scope> sound, Seating seating) {
+    if (sound.size() < seated.size()) {
+      return "a group no longer fitted";
+    }
+    if (!seated.stream().allMatch(group -> seating.isSafe(group.holders()))) {
+      return "a group had too few holders";
+    }
+    int holders = seated.stream().mapToInt(group -> group.holders().size()).sum();
+    return holders > 0 && holders < seating.gateways().size() ? "a gateway joined" : null;
+  }
+
+  private void remember(Traffic latest) {
+    boolean shifted = history.knows(latest) < 0.5;
+    history.fade(
+        shifted ? 0.1 : Math.clamp(Math.pow(0.5, latest.queries() / HALF_LIFE_QUERIES), 0.6, 0.95));
+    history.addAll(latest);
+    history.trim();
+  }
+
+  private boolean isSearchDue(Search search) {
+    return proposal != null
+        || ++roundsSinceSearch >= ROUNDS_PER_SEARCH
+        || search.presentCost() > NOTABLE_RISE * searchedCost;
+  }
+
+  private static Group only(List<String> gateways, Group group) {
+    return new Group(
+        group.scope(),
+        group.holders().stream().filter(gateways::contains).toList(),
+        List.of(),
+        group.share());
+  }
+
+  /** A gateway that is gone keeps its place, so that it may come back to the copy that it has. */
+  private List<Group> withAbsent(List<Group> groups, Groups present) {
+    return groups.stream()
+        .map(
+            group -> {
+              Stream<String> absent =
+                  present.wanted().stream()
+                      .filter(old -> old.scope().equals(group.scope()))
+                      .flatMap(old -> old.holders().stream())
+                      .filter(gateway -> isGone(gateway) && silences.containsKey(gateway));
+              return new Group(
+                  group.scope(),
+                  Stream.concat(group.holders().stream(), absent).toList(),
+                  List.of(),
+                  group.share());
+            })
+        .toList();
+  }
+
+  /** Adds the gateways that still serve a scope which they are to give up. */
+  private Groups withLeavers(List<Group> wanted, Groups present, String reason) {
+    List<Group> all = new ArrayList<>(wanted);
+    present.all().stream()
+        .filter(old -> wanted.stream().noneMatch(group -> group.scope().equals(old.scope())))
+        .forEach(old -> all.add(new Group(old.scope(), List.of(), List.of(), old.share())));
+    all.replaceAll(
+        group -> {
+          long print = Report.print(group.scope());
+          List<String> leavers =
+              reports.keySet().stream()
+                  .filter(gateway -> report(gateway).held() == print && !isGone(gateway))
+                  .filter(gateway -> !group.holders().contains(gateway))
+                  .sorted()
+                  .toList();
+          return new Group(group.scope(), group.holders(), leavers, group.share());
+        });
+    all.removeIf(group -> group.holders().isEmpty() && group.leavers().isEmpty());
+    return wanted.isEmpty() ? Groups.NONE : new Groups(List.copyOf(all), reason);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.hindsight.copy.placement;
+
+import dev.hindsight.copy.Scope;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
+
+/**
+ * What a gateway says of its copy.
+ *
+ * @param copiedStores the mask of the stores that it may copy
+ * @param allFits whether everything fits, as far as it knows
+ * @param held the {@linkplain #print print} of the scope in service
+ * @param bytes what that takes
+ * @param measured the print of the scope that it last built from extracts
+ * @param stretches for each store, the bytes of that build over their estimate, or 0
+ * @param answers how many came from where, by the ordinal of {@code Served}
+ */
+public record Report(
+    long limitBytes,
+    long copiedStores,
+    boolean allFits,
+    long held,
+    long bytes,
+    boolean building,
+    long measured,
+    List<Double> stretches,
+    List<Long> answers,
+    String reason) {
+
+  /** Tells scopes apart. */
+  public static long print(Scope scope) {
+    Encoder out = scope.encode(new Encoder());
+    return Term.hash(out.array(), 0, out.size());
+  }
+
+  Encoder encode(Encoder out) {
+    return out.number(limitBytes)
+        .signed(copiedStores)
+        .bool(allFits)
+        .fixed(held)
+        .number(bytes)
+        .bool(building)
+        .fixed(measured)
+        .list(stretches, Encoder::real)
+        .list(answers, Encoder::number)
+        .string(reason);
+  }
+
+  static Report decode(Decoder in) {
+    return new Report(
+        in.number(),
+        in.signed(),
+        in.bool(),
+        in.fixed(),
+        in.number(),
+        in.bool(),
+        in.fixed(),
+        in.list(Decoder::real),
+        in.list(Decoder::number),
+        in.string());
+  }
+}

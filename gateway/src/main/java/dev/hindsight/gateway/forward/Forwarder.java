@@ -1,0 +1,265 @@
+package dev.hindsight.gateway.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.placement.Demand;
+import dev.hindsight.copy.placement.Demands;
+import dev.hindsight.copy.placement.Groups;
+import dev.hindsight.copy.placement.Membership;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.forward.Forward.Outcome;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.wire.NettyNetwork;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what each query needs, and has a holder answer it if this gateway's copy cannot. */
+public final class Forwarder {
+  private static final int MOST_ATTEMPTS = 3;
+
+  /** Past the deadline, so that a holder that is merely at work is not taken for lost. */
+  private static final long GRACE_MILLIS = 1_000;
+
+  /** A gateway that only forwards takes a snapshot this often, to hear of new groups. */
+  private static final long REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Failures that the query would meet anywhere. */
+  private static final Set<ErrorCode> FINAL =
+      EnumSet.of(ErrorCode.DEADLINE, ErrorCode.SERVICE_FAILED, ErrorCode.MEMORY_LIMIT);
+
+  /**
+   * A holder's answer.
+   *
+   * @param rest the rows, or the explanation as bytes of JSON
+   */
+  public record Reply(String holder, long version, Decoder rest) {
+    public void passRows(ResultSink sink) {
+      sink.served(Served.FORWARDED);
+      RowReader.read(rest, sink);
+    }
+  }
+
+  private final Backend backend;
+  private final Membership membership;
+  private final Demands demands;
+  private final IdentityHashMap<EventExecutor, Holders> holders = new IdentityHashMap<>();
+  private final List<LongAdder> outcomes =
+      Stream.of(Outcome.values()).map(_ -> new LongAdder()).toList();
+  private final RightsStamp stamp = new RightsStamp();
+  private volatile long refreshedNanos = System.nanoTime();
+
+  public Forwarder(
+      NettyNetwork network,
+      List<String> gateways,
+      Backend backend,
+      Membership membership,
+      Demands demands) {
+    this.backend = backend;
+    this.membership = membership;
+    this.demands = demands;
+    int nearest =
+        gateways.stream()
+            .filter(name -> !name.equals(network.self()))
+            .mapToInt(network::distance)
+            .min()
+            .orElse(0);
+    int place =
+        gateways.stream()
+            .filter(
+                name ->
+                    name.equals(network.self()) || network.distance(name) <= Math.max(1, nearest))
+            .toList()
+            .indexOf(network.self());
+    network.loops().forEach(loop -> holders.put(loop, new Holders(network, loop, place)));
+  }
+
+  /** By their names in the Prometheus text format. */
+  public Map<String, Number> metrics() {
+    return Stream.of(Outcome.values())
+        .collect(
+            Collectors.toMap(
+                outcome ->
+                    "hindsight_forwards_total{outcome=\"%s\"}"
+                        .formatted(outcome.name().toLowerCase(Locale.ROOT)),
+                outcome -> outcomes.get(outcome.ordinal()).sum()));
+  }
+
+  /** A holder's rows, or null if this gateway should run the query. */
+  public @Nullable Reply run(Call call, String text, ParsedQuery parsed, Dataset dataset) {
+    return forward(Forward.Kind.RUN, call, text, parsed, dataset);
+  }
+
+  /** The explanation of the holder that would run the query, or null if this gateway would. */
+  public @Nullable Reply explain(
+      Call call, String text, ParsedQuery parsed, Dataset dataset, boolean analyze) {
+    return forward(
+        analyze ? Forward.Kind.ANALYZE : Forward.Kind.EXPLAIN, call, text, parsed, dataset);
+  }
+
+  /** The last known catalog is good enough to choose where a query runs. */
+  private @Nullable Reply forward(
+      Forward.Kind kind, Call call, String text, ParsedQuery parsed, Dataset dataset) {
+    Catalog known = backend.ledger().latest();
+    if (known == null
+        || !membership.wantsCopies()
+        || call.parameters().chooses("copies", "on", "off")) {
+      return null;
+    }
+    Coverage own = backend.copy().at(known).coverage();
+    if ((known.layout().allStores() & ~own.stores(null)) == 0) {
+      return null;
+    }
+    Asked asked = new Asked(kind, call, text, parsed, dataset);
+    Reply reply = asked.on(known, own);
+    if (reply != null
+        && reply.version > known.version()
+        && System.nanoTime() - refreshedNanos > REFRESH_NANOS) {
+      refreshedNanos = System.nanoTime();
+      backend.ledger().snapshot();
+    }
+    return reply;
+  }
+
+  /** One query's attempts. */
+  private final class Asked {
+    private final Forward.Kind kind;
+    private final Call call;
+    private final String text;
+    private final ParsedQuery parsed;
+    private final Dataset dataset;
+    private boolean renewed;
+
+    Asked(Forward.Kind kind, Call call, String text, ParsedQuery parsed, Dataset dataset) {
+      this.kind = kind;
+      this.call = call;
+      this.text = text;
+      this.parsed = parsed;
+      this.dataset = dataset;
+    }
+
+    @Nullable Reply on(Catalog known, Coverage own) {
+      long stores;
+      try {
+        stores = backend.callers().rights(call.caller(), () -> known).read();
+      } catch (HindsightException _) {
+        return null; // The query's own snapshot decides whether it is refused.
+      }
+      Demand demand = demands.of(parsed.shape(), stores, known);
+      if (kind == Forward.Kind.RUN && !renewed) {
+        demand.count();
+      }
+      Groups groups = membership.groups(known);
+      if (demand.isCoveredBy(own)
+          || demand.holdingGroups(groups).length == 0
+          || text.length() >= Call.LONG_TEXT_CHARACTERS) {
+        return null;
+      }
+      call.name(parsed);
+      return tryHolders(
+          new Forward(
+              text,
+              dataset,
+              stores,
+              stamp.of(known),
+              call.client().hashCode(),
+              call.parameters().chooses("planner", "learned", "baseline"),
+              !call.parameters().chooses("cache", "on", "off")),
+          groups,
+          demand.holdingGroups(groups));
+    }
+
+    private @Nullable Reply tryHolders(Forward forward, Groups groups, int[] covering) {
+      Holders own = requireNonNull(holders.get(call.exchange().loop()));
+      List<Holder> tried = new ArrayList<>(1);
+      boolean refused = false;
+      while (tried.size() < MOST_ATTEMPTS) {
+        Holders.Seat seat = own.choose(groups, covering, tried);
+        if (seat == null) {
+          break;
+        }
+        tried.add(seat.holder);
+        own.sent();
+        Decoder in = ask(seat.holder, kind, call, forward);
+        Outcome outcome = Outcome.FAILED;
+        if (in != null) {
+          seat.holder.reported(in.natural());
+          outcome = in.oneOf(Outcome.values());
+        }
+        outcomes.get(outcome.ordinal()).increment();
+        switch (outcome) {
+          case ANSWERED -> {
+            return new Reply(seat.holder.name, requireNonNull(in).number(), in);
+          }
+          case TOO_LONG -> {
+            return null;
+          }
+          case OUTDATED -> {
+            return onNewSnapshot();
+          }
+          case UNCOVERED -> seat.uncovered();
+          case REFUSED -> refused = true;
+          case FAILED -> {}
+        }
+      }
+      if (refused && !own.maySpill()) {
+        throw new HindsightException(
+            ErrorCode.OVERLOADED, "the gateways that hold this query's data have too many waiting");
+      }
+      return null;
+    }
+
+    private @Nullable Reply onNewSnapshot() {
+      if (renewed) {
+        return null;
+      }
+      renewed = true;
+      Catalog fresh = call.renewCatalog();
+      return on(fresh, backend.copy().at(fresh).coverage());
+    }
+  }
+
+  /** Null if the holder failed in a way that another need not. */
+  private static @Nullable Decoder ask(
+      Holder holder, Forward.Kind kind, Call call, Forward forward) {
+    call.deadline().check();
+    long id = ThreadLocalRandom.current().nextLong();
+    long leftMillis = Math.max(0, call.deadline().remainingMillis()) + 1;
+    CompletableFuture<byte[]> reply =
+        holder.send(
+            forward.encode(kind.about(id).number(leftMillis)).toBytes(), leftMillis + GRACE_MILLIS);
+    try {
+      return new Decoder(call.exchange().await(reply));
+    } catch (HindsightException failure) {
+      holder.cancel(id);
+      call.exchange().check();
+      if (FINAL.contains(failure.code())) {
+        throw failure;
+      }
+      return null;
+    } finally {
+      holder.done(reply);
+    }
+  }
+}

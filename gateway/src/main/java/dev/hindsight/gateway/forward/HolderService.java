@@ -1,0 +1,175 @@
+package dev.hindsight.gateway.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.placement.Demands;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.forward.Forward.Outcome;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.learning.Learner;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the queries that other gateways forward. They have a lane of their own: in the clients' lane
+ * they could wait behind queries that are themselves waiting for the sender.
+ */
+public final class HolderService implements Network.Handler {
+  private final Backend backend;
+  private final Learner learner;
+  private final Demands demands;
+  private final RightsStamp stamp = new RightsStamp();
+  private final Map<Long, Deadline> running = new ConcurrentHashMap<>();
+
+  public HolderService(Backend backend, Learner learner, Demands demands) {
+    this.backend = backend;
+    this.learner = learner;
+    this.demands = demands;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    Forward.Kind kind = in.oneOf(Forward.Kind.values());
+    long id = in.fixed();
+    if (kind == Forward.Kind.PING || kind == Forward.Kind.CANCEL) {
+      Deadline unwanted = kind == Forward.Kind.CANCEL ? running.get(id) : null;
+      if (unwanted != null) {
+        unwanted.cancel();
+      }
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    Run run = new Run(kind, Deadline.afterMillis(in.number()), Forward.decode(in));
+    running.put(id, run.deadline);
+    return Fiber.start(
+        run.loop,
+        () -> {
+          try {
+            return run.answer();
+          } catch (RowWriter.TooLong _) {
+            return reply(Outcome.TOO_LONG).toBytes();
+          } catch (HindsightException failure) {
+            if (failure.code() != ErrorCode.OVERLOADED) {
+              throw failure;
+            }
+            return reply(Outcome.REFUSED).toBytes();
+          } finally {
+            running.remove(id, run.deadline);
+            run.leave();
+          }
+        });
+  }
+
+  private Encoder reply(Outcome outcome) {
+    return new Encoder()
+        .number(running.size() + (long) backend.running().size())
+        .number(outcome.ordinal());
+  }
+
+  private final class Run {
+    final EventExecutor loop = requireNonNull(Fiber.currentLoop());
+    final Deadline deadline;
+    private final Forward.Kind kind;
+    private final Forward forward;
+    private Lane.@Nullable Ticket ticket;
+
+    Run(Forward.Kind kind, Deadline deadline, Forward forward) {
+      this.kind = kind;
+      this.deadline = deadline;
+      this.forward = forward;
+    }
+
+    byte[] answer() {
+      enter(Admission.Kind.FORWARDED);
+      Fiber.queueUp();
+      ParsedQuery parsed = Queries.parse(forward.text(), null);
+      Query query = query(parsed);
+      Outcome miss = miss(query);
+      if (miss == null
+          && kind != Forward.Kind.EXPLAIN
+          && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
+        requireNonNull(ticket).moveOn();
+        enter(Admission.Kind.HEAVY);
+        Fiber.becomeLong();
+        query = query(parsed);
+        miss = miss(query);
+      }
+      if (miss != null) {
+        return reply(miss).toBytes();
+      }
+      long version = query.catalog().version();
+      if (kind != Forward.Kind.RUN) {
+        byte[] report = Json.write(learner.explain(query, kind == Forward.Kind.ANALYZE));
+        return reply(Outcome.ANSWERED).number(version).bytes(report).toBytes();
+      }
+      Encoder packed = Encoder.SPARES.borrow();
+      RowWriter rows = new RowWriter(packed);
+      backend.runner().run(query, rows);
+      byte[] answer = rows.after(reply(Outcome.ANSWERED).number(version));
+      Encoder.SPARES.giveBack(packed);
+      return answer;
+    }
+
+    private void enter(Admission.Kind lane) {
+      long leftNanos = TimeUnit.MILLISECONDS.toNanos(deadline.remainingMillis());
+      Lane.Ticket place =
+          backend.admission().lane(lane, loop).enter(forward.client(), 0, leftNanos);
+      ticket = place;
+      Fiber.promptly(() -> Fiber.await(place.admitted()));
+      deadline.check();
+    }
+
+    /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
+    private Query query(ParsedQuery parsed) {
+      Catalog catalog = Fiber.await(backend.ledger().snapshot());
+
+      return new Query(
+              parsed.shape(),
+              parsed.parameters(),
+              forward.dataset(),
+              catalog,
+              forward.stores(),
+              deadline,
+              forward.baseline(),
+              forward.cache(),
+              null)
+          .on(backend.copy());
+    }
+
+    private @Nullable Outcome miss(Query query) {
+      Catalog catalog = query.catalog();
+      if (!Arrays.equals(stamp.of(catalog), forward.stamp())) {
+        return Outcome.OUTDATED;
+      }
+      Coverage own = backend.copy().at(catalog).coverage();
+      return demands.of(query.shape(), query.stores(), catalog).isCoveredBy(own)
+          ? null
+          : Outcome.UNCOVERED;
+    }
+
+    void leave() {
+      if (ticket != null) {
+        ticket.leave();
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.hindsight.gateway.forward;
+
+import dev.hindsight.copy.placement.Group;
+import dev.hindsight.copy.placement.Groups;
+import dev.hindsight.wire.Network;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses holders for one event loop.
+ *
+ * <p>Of each group it uses the two nearest that are well, and knows only a few more, so connections
+ * grow with the groups and not with the gateways. Gateways start at different places in a group's
+ * list, which spreads them over all of it.
+ */
+final class Holders {
+  private static final int USED = 2;
+  private static final int KNOWN = 4;
+  private static final int KNOWN_LEAVERS = 2;
+
+  private static final long UNCOVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Of the queries that are forwarded, this share may go to the stores when holders refuse. */
+  private static final double SPILL_SHARE = 0.05;
+
+  private static final double MOST_SPILLS = 32;
+
+  /** A holder as a member of one group. */
+  static final class Seat {
+    final Holder holder;
+    private long restUntilNanos = System.nanoTime();
+
+    private Seat(Holder holder) {
+      this.holder = holder;
+    }
+
+    /** Notes that it does not have the group's copy just now. */
+    void uncovered() {
+      restUntilNanos = System.nanoTime() + UNCOVERED_NANOS;
+    }
+  }
+
+  private final Network network;
+  private final EventExecutor loop;
+  private final int place;
+  private final Map<String, Holder> byName = new HashMap<>();
+  private Groups groups = Groups.NONE;
+  private Seat[][] seats = {};
+  private boolean ticking;
+  private double spills = MOST_SPILLS;
+
+  /** The place is this gateway's number among its like. */
+  Holders(Network network, EventExecutor loop, int place) {
+    this.network = network;
+    this.loop = loop;
+    this.place = place;
+  }
+
+  /**
+   * The less busy of two holders in some groups, or null if none is well.
+   *
+   * @param tried those that are not to be asked again
+   */
+  @Nullable Seat choose(Groups now, int[] covering, List<Holder> tried) {
+    if (now != groups) {
+      groups = now;
+      seats = now.all().stream().map(this::seatsOf).toArray(Seat[][]::new);
+    }
+    long nowNanos = System.nanoTime();
+    Seat first = draw(covering, tried, null, nowNanos);
+    Seat second = first == null ? null : draw(covering, tried, first.holder, nowNanos);
+    return first == null
+            || second == null
+            || first.holder.busyness(nowNanos) <= second.holder.busyness(nowNanos)
+        ? first
+        : second;
+  }
+
+  /** Each group is as likely as it is large, which is how the planners reckon its load. */
+  private @Nullable Seat draw(
+      int[] covering, List<Holder> tried, @Nullable Holder drawn, long nowNanos) {
+    Seat chosen = null;
+    int total = 0;
+    for (int number : covering) {
+      Group group = groups.all().get(number);
+      int weight = group.holders().size() + group.leavers().size();
+      int used = 0;
+      for (int at = 0; at < seats[number].length && used < USED; at++) {
+        Seat seat = seats[number][at];
+        if (nowNanos - seat.restUntilNanos >= 0
+            && !tried.contains(seat.holder)
+            && seat.holder.isAnswering(nowNanos)) {
+          used++;
+          if (seat.holder != drawn) {
+            total += weight;
+            chosen = ThreadLocalRandom.current().nextInt(total) < weight ? seat : chosen;
+          }
+        }
+      }
+    }
+    return chosen;
+  }
+
+  private Seat[] seatsOf(Group group) {
+    return Stream.concat(nearest(group.holders(), KNOWN), nearest(group.leavers(), KNOWN_LEAVERS))
+        .map(name -> new Seat(byName.computeIfAbsent(name, _ -> new Holder(name, network))))
+        .toArray(Seat[]::new);
+  }
+
+  /** The nearest few, and last the farthest, which outlives the loss of this zone's. */
+  private Stream<String> nearest(List<String> names, int count) {
+    List<String> others = new ArrayList<>(names);
+    others.remove(network.self());
+    Map<Integer, List<String>> byDistance = new TreeMap<>();
+    others.forEach(
+        name ->
+            byDistance.computeIfAbsent(network.distance(name), _ -> new ArrayList<>()).add(name));
+    byDistance.values().forEach(alike -> Collections.rotate(alike, place));
+    List<String> sorted = byDistance.values().stream().flatMap(List::stream).toList();
+    return sorted.size() <= count
+        ? sorted.stream()
+        : Stream.concat(sorted.stream().limit(count - 1), Stream.of(sorted.getLast()));
+  }
+
+  /** Notes a query that is on its way, so that silence is noticed. */
+  void sent() {
+    spills = Math.min(MOST_SPILLS, spills + SPILL_SHARE);
+    if (!ticking) {
+      ticking = true;
+      loop.schedule(this::tick, Holder.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Whether a query that the holders have refused may go to the stores, where it costs more. */
+  boolean maySpill() {
+    boolean may = spills >= 1;
+    spills -= may ? 1 : 0;
+    return may;
+  }
+
+  private void tick() {
+    boolean waiting = false;
+    for (Holder holder : List.copyOf(byName.values())) {
+      waiting |= holder.tick();
+    }
+    ticking = waiting;
+    if (waiting) {
+      loop.schedule(this::tick, Holder.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+/**
+ * Sends a query that this gateway's copy does not cover to a gateway whose copy does.
+ *
+ * <pre>
+ * client --HTTP--> Forwarder --text, stores, time left---------> HolderService --snapshot--> ledger
+ *        <--JSON--           <--version, compact rows---------
+ * </pre>
+ *
+ * <p>The holder takes the snapshot and checks that nothing which decides rights has changed since
+ * the sender found them. It never forwards again. Its answer is one message, so it is whole or
+ * absent. Whatever goes wrong, the first gateway has sent nothing yet, and can ask another holder
+ * or run the query itself.
+ *
+ * <p>Each event loop keeps its own view of the holders, and takes no lock.
+ */
+@NullMarked
+package dev.hindsight.gateway.forward;
+
+import org.jspecify.annotations.NullMarked;
