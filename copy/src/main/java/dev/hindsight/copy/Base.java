@@ -53,6 +53,9 @@ final class Base {
     /** Hears how large a scope's part of a store turned out. */
     void measured(Catalog catalog, Scope scope, int store, long bytes);
 
+    /** Hears what became of extracts. */
+    void merged(long extractBytes, long mergedBytes);
+
     /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
     void makeFor(Copy copy, long bytes);
   }
@@ -122,11 +125,19 @@ final class Base {
               LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
             }
           });
-      add(
+      long extractBytes = bytesOf(files);
+      List<Path> merged =
           files.size() <= 1
               ? files
               : new Extract(_ -> true, _ -> true, copy::checkOpen)
-                  .combine(files, folder).stream().toList());
+                  .combine(files, folder).stream().toList();
+      if (copy.bytes() == 0) {
+        room.merged(extractBytes, bytesOf(merged));
+      }
+      if (copy.bytes() + bytesOf(merged) > room.limitBytes()) {
+        copy.end("it does not fit");
+      }
+      add(merged);
       answered.forEach(store -> copy.reached(store, Position.of(catalog)));
     } finally {
       Folders.delete(folder);
@@ -139,7 +150,7 @@ final class Base {
     LongConsumer checkSize =
         bytes -> {
           room.measured(catalog, copy.scope, store, own.addAndGet(bytes));
-          if (total.addAndGet(bytes) > room.limitBytes()) {
+          if (Sizes.leastMerged(total.addAndGet(bytes)) > room.limitBytes()) {
             copy.end("it does not fit");
           }
         };

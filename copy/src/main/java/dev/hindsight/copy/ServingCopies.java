@@ -390,6 +390,11 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     }
 
     @Override
+    public void merged(long extractBytes, long mergedBytes) {
+      sizes.merged(extractBytes, mergedBytes);
+    }
+
+    @Override
     public void makeFor(Copy copy, long bytes) {
       Kept serving = current;
       if (serving != null
@@ -416,14 +421,14 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
   private byte[] lend(Scope scope) throws IOException {
     asked = true;
-    Fiber.await(ledger.snapshot());
+    Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = current;
     if (serving != null && serving.copy.scope.equals(scope) && serving.copy.wear() == null) {
       return peers.lend(serving.copy);
     }
-    Placement.Assignment share = assigned;
-    boolean coming =
-        !lastBuildFailed && (!wanted || (share != null && share.scope().equals(scope)));
+    // The borrower may have heard of a new placement before this gateway's next review.
+    Placement.Assignment share = placement.assign(catalog, sizes);
+    boolean coming = !lastBuildFailed && (!wanted || share.scope().equals(scope));
     return (coming ? PeerCopies.Answer.LATER : PeerCopies.Answer.NO).encode().toBytes();
   }
 

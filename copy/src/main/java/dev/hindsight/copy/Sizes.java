@@ -25,8 +25,14 @@ public final class Sizes {
   /** A smaller extract is mostly the fixed parts of its file. */
   private static final long LEAST_TELLING_BYTES = 64 << 10;
 
+  /** A merged copy's bytes over its extracts', each of which has a dictionary of its own. */
+  private static final double USUAL_MERGING = 0.89;
+
+  private static final double BEST_MERGING = 0.8;
+
   private final Map<Integer, Double> stretches = new HashMap<>();
   private final Map<Integer, Double> lastBuild = new HashMap<>();
+  private double merging = USUAL_MERGING;
   private Scope measuredScope = Scope.NOTHING;
 
   /** For one predicate of one store, before any has been measured. */
@@ -47,7 +53,7 @@ public final class Sizes {
   }
 
   public synchronized long bytes(Catalog catalog, Scope scope) {
-    return bytes(catalog, scope, store -> stretches.getOrDefault(store, 1.0));
+    return bytes(catalog, scope, store -> merging * stretches.getOrDefault(store, 1.0));
   }
 
   /** The scope that was last built from extracts. */
@@ -58,8 +64,19 @@ public final class Sizes {
   /** For each store, the real bytes in that build over their estimate, or 0. */
   public synchronized List<Double> stretches(Catalog catalog) {
     return catalog.layout().stores().stream()
-        .map(store -> lastBuild.getOrDefault(store.id(), 0.0))
+        .map(store -> merging * lastBuild.getOrDefault(store.id(), 0.0))
         .toList();
+  }
+
+  /** The least that extracts of so many bytes can merge into. */
+  static long leastMerged(long extractBytes) {
+    return (long) (BEST_MERGING * extractBytes);
+  }
+
+  synchronized void merged(long extractBytes, long mergedBytes) {
+    if (extractBytes >= LEAST_TELLING_BYTES) {
+      merging = Math.max(BEST_MERGING, (double) mergedBytes / extractBytes);
+    }
   }
 
   /** Learns from the size of a scope's part of a store. */

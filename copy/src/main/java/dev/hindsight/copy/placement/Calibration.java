@@ -17,12 +17,20 @@ final class Calibration {
   void learn(Collection<Report> reports) {
     Map<Long, List<Double>> now = new HashMap<>();
     reports.stream()
-        .filter(report -> report.stretches().stream().anyMatch(stretch -> stretch > 0))
-        .forEach(report -> now.put(report.measured(), report.stretches()));
+        .filter(report -> known(report.stretches()) > 0)
+        .forEach(
+            report ->
+                now.merge(
+                    report.measured(), report.stretches(), (a, b) -> known(a) >= known(b) ? a : b));
     if (!now.isEmpty()) {
       measured.clear();
       measured.putAll(now);
     }
+  }
+
+  /** A build that was given up has measured only some stores. */
+  private static long known(List<Double> stretches) {
+    return stretches.stream().filter(stretch -> stretch > 0).count();
   }
 
   /** A store's mean over all scopes. */

@@ -4,10 +4,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -34,8 +32,7 @@ final class Holder {
   final String name;
 
   private final Network network;
-  private final Set<CompletableFuture<byte[]>> waits =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<CompletableFuture<byte[]>> waits = new ArrayList<>();
   private int silentTicks;
   private boolean silent;
   private boolean pinging;
@@ -69,7 +66,7 @@ final class Holder {
   }
 
   void done(CompletableFuture<byte[]> reply) {
-    waits.remove(reply);
+    waits.removeIf(each -> each == reply);
   }
 
   void cancel(long id) {
