@@ -57,13 +57,14 @@ final class RowWriter implements ResultSink {
     out.number(count).number(columns.length);
     // An id and its number. A term that loses its slot is only sent again.
     long[] slots =
-        new long[Math.min(MOST_REMEMBERED, Integer.highestOneBit(count * columns.length | 1) * 2)];
+        new long
+            [Math.min(MOST_REMEMBERED, Integer.highestOneBit((count * columns.length) | 1) * 2)];
     int numbered = 0;
     spend(count * (columns.length + 1L));
     for (int[] column : columns) {
       for (int row = 0; row < count; row++) {
         int id = column[row];
-        int slot = (id * 0x9E3779B1 >>> 16) & (slots.length - 1);
+        int slot = ((id * 0x9E3779B1) >>> 16) & (slots.length - 1);
         if (id == Terms.UNBOUND) {
           out.number(UNBOUND);
         } else if ((int) (slots[slot] >>> 32) == id) {
@@ -71,7 +72,7 @@ final class RowWriter implements ResultSink {
         } else {
           terms.read(id, term);
           writeTerm(numbered == 0 ? 0 : shared());
-          slots[slot] = (long) id << 32 | numbered++;
+          slots[slot] = ((long) id << 32) | numbered++;
         }
       }
     }
