@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,8 +44,8 @@ final class LadderCommand extends DrivingCommand {
       names = "--rest",
       paramLabel = "TIME",
       converter = Seconds.class,
-      description = "Left between steps, to check the last and prepare the next. Default: 15s.")
-  int restSeconds = 15;
+      description = "Left between steps. Default: none.")
+  int restSeconds;
 
   @Option(
       names = "--start-at",
@@ -65,15 +67,23 @@ final class LadderCommand extends DrivingCommand {
       throw new IllegalArgumentException("a ladder's reports go to --out; 'merge' draws them");
     }
     Files.createDirectories(folder);
+    List<Driver.Prepared> prepared =
+        driver.prepare(
+            rates.stream().map(rate -> load(rate, clients, WARMUP_SECONDS, stepSeconds)).toList());
+    List<CompletableFuture<Report>> steps = new ArrayList<>();
+    for (Driver.Prepared step : prepared) {
+      Instant start =
+          Instant.ofEpochSecond(
+              startAt + (long) steps.size() * (WARMUP_SECONDS + stepSeconds + restSeconds));
+      steps.add(
+          CompletableFuture.supplyAsync(
+              () -> step.run(start, progress()), Thread.ofPlatform().daemon()::start));
+    }
     List<Report> reports = new ArrayList<>();
     for (int step = 0; step < rates.size(); step++) {
       double rate = rates.get(step);
-      Instant start =
-          Instant.ofEpochSecond(
-              startAt + (long) step * (WARMUP_SECONDS + stepSeconds + restSeconds));
       try {
-        Report report =
-            driver.run(load(rate, clients, WARMUP_SECONDS, stepSeconds), start, progress());
+        Report report = steps.get(step).join();
         reports.add(report);
         report.write(folder.resolve((step + 1) + ".json"));
         out()
@@ -83,13 +93,16 @@ final class LadderCommand extends DrivingCommand {
         out()
             .printf("%12swrites  %s%n", "", Summary.line(report.totals.get(Tallies.WRITES)))
             .flush();
-      } catch (Driver.TooLate late) {
+      } catch (CompletionException failure) {
+        if (!(failure.getCause() instanceof Driver.TooLate late)) {
+          throw failure;
+        }
         out().printf("%,9.0f/s queries left out: %s%n", rate, late.getMessage()).flush();
       }
     }
     if (reports.size() < rates.size()) {
       BenchCommand.requireCorrect(reports);
-      throw new IOException("steps were left out; give a later --start-at or a longer --rest");
+      throw new IOException("steps were left out; give a later --start-at");
     }
     return reports;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
@@ -14,11 +15,13 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, with at most one request in flight. */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final int MOST_BODY_BYTES = 256 << 20;
+  private static final int PROBE_SECONDS = 2;
 
   /** The bytes that every request to an endpoint shares. */
   record Frame(Endpoint endpoint, boolean get, byte[] postStart, byte[] getStart, byte[] getEnd) {
@@ -40,10 +43,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable ChannelHandlerContext context;
   private @Nullable Call call;
   private @Nullable HttpResponse head;
+  private boolean warming;
   private int length;
   private long sentNanos;
 
-  Connection(Pool pool, Frame frame) {
+  /** One to an endpoint that was down takes no request while that says that it is warming up. */
+  Connection(Pool pool, Frame frame, boolean wasDown) {
+    this.warming = wasDown;
     this.pool = pool;
     this.frame = frame;
   }
@@ -81,11 +87,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext channel) {
     context = channel;
     pool.opened(this);
+    if (warming) {
+      probe(channel);
+    } else {
+      pool.released(this);
+    }
+  }
+
+  /** Asks as a balancer would. Another engine's answer is not the one that holds it back. */
+  private void probe(ChannelHandlerContext channel) {
+    channel.writeAndFlush(Unpooled.copiedBuffer(frame.endpoint.readinessRequest(), UTF_8));
   }
 
   @Override
   public void channelRead(ChannelHandlerContext channel, Object message) {
-    if (call == null
+    if ((call == null && !warming)
         || !(message instanceof HttpObject part)
         || part.decoderResult().isFailure()
         || length > MOST_BODY_BYTES) {
@@ -116,7 +132,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     lost(cause.toString());
   }
 
-  private void finish(ChannelHandlerContext channel, Call finished, HttpResponse response) {
+  private void finish(
+      ChannelHandlerContext channel, @Nullable Call finished, HttpResponse response) {
     int size = length;
     byte[] body = pool.scratch(size);
     int offset = 0;
@@ -126,11 +143,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
       offset += count;
     }
     reset();
-    finished.responded(response, body, size, sentNanos);
-    if (HttpUtil.isKeepAlive(response)) {
-      pool.released(this);
+    if (finished != null) {
+      finished.responded(response, body, size, sentNanos);
     } else {
+      warming = new String(body, 0, size, UTF_8).contains("warming up");
+    }
+    if (!HttpUtil.isKeepAlive(response)) {
       channel.close();
+    } else if (warming) {
+      channel.executor().schedule(() -> probe(channel), PROBE_SECONDS, TimeUnit.SECONDS);
+    } else {
+      pool.released(this);
     }
   }
 

@@ -68,6 +68,12 @@ public final class Driver implements AutoCloseable {
     void second(int elapsedSeconds, Tallies tallies);
   }
 
+  /** A load that can be run once. One may be audited while the next runs, on another thread. */
+  @FunctionalInterface
+  public interface Prepared {
+    Report run(@Nullable Instant startAt, Listener listener);
+  }
+
   private final List<Endpoint> endpoints;
   private final Traffic traffic;
   private final Processes processes;
@@ -115,11 +121,28 @@ public final class Driver implements AutoCloseable {
 
   /** Runs the load, from a set time if several drivers are to start together, and audits it. */
   public Report run(Load load, @Nullable Instant startAt, Listener listener) {
-    int allSeconds = load.warmupSeconds() + load.seconds();
-    traffic.prepare((long) (load.rate() * allSeconds));
-    List<Sender> senders = pools.stream().map(it -> new Sender(it, traffic, bulk, load)).toList();
+    return prepare(List.of(load)).getFirst().run(startAt, listener);
+  }
+
+  /** Does beforehand all that these loads need, so that each can start the moment another ends. */
+  public List<Prepared> prepare(List<Load> loads) {
+    traffic.prepare(
+        loads.stream()
+            .mapToLong(it -> (long) (it.rate() * (it.warmupSeconds() + it.seconds())))
+            .sum());
+    List<Prepared> prepared = new ArrayList<>();
+    for (Load load : loads) {
+      List<Sender> senders = pools.stream().map(it -> new Sender(it, traffic, bulk, load)).toList();
+      prepared.add((startAt, listener) -> run(load, senders, startAt, listener));
+    }
     // What was prepared is long-lived; moving it now keeps that work out of the measured time.
     System.gc();
+    return prepared;
+  }
+
+  private Report run(
+      Load load, List<Sender> senders, @Nullable Instant startAt, Listener listener) {
+    int allSeconds = load.warmupSeconds() + load.seconds();
     Duration wait =
         startAt == null ? Duration.ofMillis(20) : Duration.between(Instant.now(), startAt);
     if (wait.isNegative()) {

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A SPARQL endpoint and how to reach it, with blocking requests for work that is not timed. */
@@ -36,6 +37,7 @@ public final class Endpoint {
   private final URI address;
   private final @Nullable String token;
   private final @Nullable SslContext tls;
+  private final @Nullable SSLSocketFactory tlsSockets;
 
   /** An address with no path is a gateway's, and stands for its {@code /sparql}. */
   public Endpoint(URI url, @Nullable String token, @Nullable Path caFile) throws IOException {
@@ -47,11 +49,17 @@ public final class Endpoint {
     }
     this.address = url.getRawPath().length() <= 1 ? url.resolve("/sparql") : url;
     this.token = token;
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    SslContextBuilder builder = SslContextBuilder.forClient();
     if (caFile != null) {
       builder.trustManager(caFile.toFile());
     }
     this.tls = url.getScheme().equals("https") ? builder.build() : null;
+    this.tlsSockets =
+        tls == null
+            ? null
+            : ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build())
+                .context()
+                .getSocketFactory();
   }
 
   public String host() {
@@ -81,6 +89,10 @@ public final class Endpoint {
             port(),
             RESULTS,
             token == null ? "" : "Authorization: Bearer " + token + "\r\n");
+  }
+
+  String readinessRequest() {
+    return "GET " + address.resolve("ready").getRawPath() + "?stores=any" + headers() + "\r\n";
   }
 
   /** The answer to a query, or null if the response is not a complete result. */
@@ -138,8 +150,8 @@ public final class Endpoint {
 
   private HttpURLConnection open(URI uri) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    if (connection instanceof HttpsURLConnection secure && tls instanceof JdkSslContext context) {
-      secure.setSSLSocketFactory(context.context().getSocketFactory());
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tlsSockets);
     }
     if (token != null) {
       connection.setRequestProperty("Authorization", "Bearer " + token);

@@ -49,6 +49,10 @@ final class Pool {
 
   /** Opens one more connection. Any thread may call this. */
   ChannelFuture connect(Connection.Frame frame) {
+    return connect(frame, false);
+  }
+
+  private ChannelFuture connect(Connection.Frame frame, boolean wasDown) {
     Endpoint endpoint = frame.endpoint();
     return new Bootstrap()
         .group(loop)
@@ -73,14 +77,15 @@ final class Pool {
                     new HttpDecoderConfig().setMaxChunkSize(1 << 20).setValidateHeaders(false);
                 channel
                     .pipeline()
-                    .addLast(new HttpResponseDecoder(config), new Connection(Pool.this, frame));
+                    .addLast(
+                        new HttpResponseDecoder(config), new Connection(Pool.this, frame, wasDown));
               }
             })
         .connect(endpoint.host(), endpoint.port())
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
-                reconnect(frame, 10 * RECONNECT_MILLIS);
+                reconnect(frame, 10 * RECONNECT_MILLIS, true);
               }
             });
   }
@@ -106,7 +111,6 @@ final class Pool {
 
   void opened(Connection connection) {
     open.add(connection);
-    released(connection);
   }
 
   void released(Connection connection) {
@@ -121,7 +125,7 @@ final class Pool {
   void closed(Connection connection, Connection.Frame frame) {
     open.remove(connection);
     free.remove(connection);
-    reconnect(frame, free.isEmpty() && !waiting.isEmpty() ? 1 : RECONNECT_MILLIS);
+    reconnect(frame, free.isEmpty() && !waiting.isEmpty() ? 1 : RECONNECT_MILLIS, false);
   }
 
   /** A buffer of at least that size, valid until the next call. */
@@ -132,9 +136,9 @@ final class Pool {
     return scratch;
   }
 
-  private void reconnect(Connection.Frame frame, int delayMillis) {
+  private void reconnect(Connection.Frame frame, int delayMillis, boolean wasDown) {
     if (!loop.isShuttingDown()) {
-      loop.schedule(() -> connect(frame), delayMillis, TimeUnit.MILLISECONDS);
+      loop.schedule(() -> connect(frame, wasDown), delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 
