@@ -63,6 +63,9 @@ public final class Lane {
   /** Until it has finished so many, a loop may be slow only because it is not yet compiled. */
   private static final int COLD_REQUESTS = 5000;
 
+  /** So many closed-loop clients are no overload, even if a stall has just spoiled the pace. */
+  private static final int FEW_CLIENTS = 40;
+
   /** A shedding lane's room starts small, and grows with each request that it finishes. */
   private static final int FIRST_ROOM = 32;
 
@@ -266,10 +269,15 @@ public final class Lane {
         && demand.perNano() > FLOOD_PER_SERVED * pace.perNano();
   }
 
-  /** Patient requests may also wait for a cold loop, for as long as it could take at worst. */
+  /**
+   * Patient requests may also wait for a cold loop, or a few for any, if it is sure to be in time.
+   */
   private boolean canPromise(double patienceNanos, long now) {
     double likely = pace.perNano() * Math.min(patienceNanos, (double) PROMISED_NANOS);
-    double sure = pace.total() < COLD_REQUESTS ? LEAST_PER_NANO * patienceNanos : 0;
+    double sure =
+        Math.min(
+            LEAST_PER_NANO * patienceNanos,
+            pace.total() < COLD_REQUESTS ? size.width() : FEW_CLIENTS);
     return !isFlooded(now)
         && running.size() + waiting < Math.min(size.width(), Math.max(likely, sure));
   }
