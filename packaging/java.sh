@@ -48,28 +48,50 @@ find_maven() {
     fail "no Maven found; install it (https://maven.apache.org) and put mvn on the PATH"
 }
 
+# Whether the arguments of 'hindsight node' name a gateway.
+names_a_gateway() {
+  local config= name=
+  while (($#)); do
+    case $1 in
+      --config=*) config=${1#*=} ;;
+      --name=*) name=${1#*=} ;;
+      --config) config=${2:-} ;;
+      --name) name=${2:-} ;;
+    esac
+    shift
+  done
+  [[ -f $config ]] && tr -d ' \n' <"$config" | tr '{' '\n' | grep -F "\"name\":\"$name\"" |
+    grep '"roles":[^]]*"gateway"' >/dev/null
+}
+
 # run_hindsight LIB ARGUMENT...
 run_hindsight() {
-  local lib=$1 tuning
+  local lib=$1 tuning collector=-XX:+UseSerialGC
   shift
   case ${1:-} in
-    node) tuning="-XX:MaxRAMPercentage=50 -XX:+UseZGC -XX:+ExitOnOutOfMemoryError -XX:-UsePerfData" ;;
-    bench | faults) tuning="-XX:MaxRAMPercentage=25 -XX:+UseZGC" ;;
-    demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" ;;
-    *) tuning="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms32m" ;;
+    node)
+      tuning="-XX:MaxRAMPercentage=50 -XX:+ExitOnOutOfMemoryError -XX:-UsePerfData"
+      # A gateway needs the speed, and other roles the short pauses. See journal/one-core.md.
+      collector=-XX:+UseZGC
+      if names_a_gateway "$@"; then
+        collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10"
+        if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
+      fi
+      ;;
+    bench) tuning=-XX:MaxRAMPercentage=25 collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=5" ;;
+    faults) tuning=-XX:MaxRAMPercentage=25 collector=-XX:+UseZGC ;;
+    demo) tuning="-Xmx1500m -XX:TieredStopAtLevel=1" collector= ;;
+    *) tuning="-XX:TieredStopAtLevel=1 -Xms32m" ;;
   esac
   # Only their owner may read the data and the logs of nodes.
   case ${1:-} in node | cluster | demo) umask 077 ;; esac
-  if [[ ${HINDSIGHT_JAVA_OPTIONS:-} == *-XX:+Use*GC* ]]; then
-    tuning=${tuning/-XX:+UseZGC/}
-    tuning=${tuning/-XX:+UseSerialGC/}
-  fi
+  if [[ ${HINDSIGHT_JAVA_OPTIONS:-} == *-XX:+Use*GC* ]]; then collector=; fi
   # In the C locale the JVM cannot read arguments or file names outside ASCII.
   case ${LC_ALL:-${LC_CTYPE:-${LANG:-C}}} in
     C | POSIX) if [[ $OSTYPE == linux* ]]; then export LC_ALL=C.UTF-8; fi ;;
   esac
   # The options are split into words on purpose.
   exec "$JAVA_HOME/bin/java" "@$lib/jvm.options" \
-    -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 $tuning ${HINDSIGHT_JAVA_OPTIONS:-} \
+    -Dstdout.encoding=UTF-8 -Dstderr.encoding=UTF-8 $tuning $collector ${HINDSIGHT_JAVA_OPTIONS:-} \
     -cp "$lib/*" dev.hindsight.cli.Main "$@"
 }

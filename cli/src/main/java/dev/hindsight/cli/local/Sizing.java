@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Shares one machine's cores and memory among a local cluster's processes. */
 record Sizing(ClusterConfig config, int cores, long memoryMib) {
@@ -41,11 +42,16 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     int peers = config.nodesWith(role).size();
     int suited =
         switch (role) {
-          case GATEWAY -> Math.clamp(Math.round(cores * 0.44f / peers), 1, 16);
+          case GATEWAY -> Math.clamp(Math.round(cores * gatewayShare() / peers), 1, 16);
           case REPLICA -> Math.clamp(cores / peers, 1, 8);
           case LEDGER, RELAY, PLANNER -> 1;
         };
     return config.settings().loops().getOrDefault(role, suited);
+  }
+
+  /** With serving copies, the gateways do the replicas' work too. The rest is for clients. */
+  private float gatewayShare() {
+    return Objects.equals(config.settings().copyMemory(), 0L) ? 0.44f : 0.7f;
   }
 
   /** A ceiling, not a reservation. A replica may take as much again, outside it, for its data. */
@@ -73,7 +79,7 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
       options.addAll(heapShape(node, heapMib));
     }
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add(mustNotPause(node) ? "-XX:+UseZGC" : "-XX:+UseSerialGC");
+      options.addAll(collector(node));
     }
     if (!node.has(Role.GATEWAY)) {
       // Dozens of processes each sizing their thread pools for the whole machine would swamp it.
@@ -94,17 +100,29 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     return memoryMib / config.nodes().size() >= 512;
   }
 
-  /**
-   * A paused replica's queries go to its peers. A gateway's, and the ledger's writes, just wait.
-   */
+  /** A paused replica's queries go to its peers. Every query waits for a paused ledger. */
   private static boolean mustNotPause(NodeConfig node) {
-    return node.has(Role.GATEWAY) || node.has(Role.LEDGER) || node.has(Role.RELAY);
+    return node.has(Role.LEDGER) || node.has(Role.RELAY);
   }
 
-  /** ZGC fills what it is given, so its soft limit follows the loops, which make the garbage. */
+  /** A gateway's collector has the cores of the loops that it has stopped. */
+  private List<String> collector(NodeConfig node) {
+    if (mustNotPause(node)) {
+      return List.of("-XX:+UseZGC");
+    }
+    return node.has(Role.GATEWAY)
+        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=" + loops(node))
+        : List.of("-XX:+UseSerialGC");
+  }
+
+  /** The size follows the loops, which make the garbage. ZGC would fill all that it is given. */
   private List<String> heapShape(NodeConfig node, long heapMib) {
-    return mustNotPause(node)
-        ? List.of("-XX:SoftMaxHeapSize=" + Math.min(heapMib / 2, 512 + 384L * loops(node)) + "m")
+    long usualMib = Math.min(heapMib / 2, 512 + 384L * loops(node));
+    if (mustNotPause(node)) {
+      return List.of("-XX:SoftMaxHeapSize=" + usualMib + "m");
+    }
+    return node.has(Role.GATEWAY)
+        ? List.of("-Xms" + usualMib / 2 + "m")
         : List.of("-Xms" + SMALLEST_HEAP_MIB + "m", "-Xmn32m");
   }
 }
