@@ -49,6 +49,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -74,6 +75,8 @@ public final class Gateway implements AutoCloseable {
               .daemon()
               .factory());
 
+  private final RunningCalls running = new RunningCalls();
+  private final LedgerClient ledger;
   private final ServingCopies copies;
   private final Writer writer;
   private final Learner learner;
@@ -90,6 +93,7 @@ public final class Gateway implements AutoCloseable {
       List<String> planners,
       List<String> gateways,
       Fleet fleet) {
+    this.ledger = ledger;
     InetSocketAddress address = checkedAddress(settings);
     certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
     Policies policies = new Policies(ledger, settings.policy(), settings.rootTokenHash() == null);
@@ -130,7 +134,7 @@ public final class Gateway implements AutoCloseable {
             writer,
             new Callers(ledger, settings.rootTokenHash(), policies),
             admission,
-            new RunningCalls(),
+            running,
             fetcher,
             workers,
             parsers);
@@ -239,6 +243,30 @@ public final class Gateway implements AutoCloseable {
 
   public int port() {
     return server.port();
+  }
+
+  /** How many requests have come, other than probes. */
+  public long requests() {
+    return router.dataRequests();
+  }
+
+  /** Whether a query, an update or a load is running. */
+  public boolean isWorking() {
+    return running.size() > 0;
+  }
+
+  /** Has the serving copy built, as a query would. */
+  public void prepareCopy() {
+    Optional.ofNullable(ledger.latest()).ifPresent(copies::at);
+  }
+
+  public boolean isBuildingCopy() {
+    return copies.status().building() != null;
+  }
+
+  /** Fails readiness while it is warming up. It answers what it is sent all the same. */
+  public void unreadyWhile(BooleanSupplier warming) {
+    probes.unreadyWhile(warming);
   }
 
   public AuditLog audit() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,12 +34,24 @@ public final class Deployment {
   public static ClusterConfig create(
       Path folder, Topology topology, Settings settings, List<Host> hosts, int httpPort)
       throws IOException {
+    return create(folder, topology, settings, hosts, httpPort, index -> nameOf(index, hosts));
+  }
+
+  /** The same, with a name for the node on each host. */
+  public static ClusterConfig create(
+      Path folder,
+      Topology topology,
+      Settings settings,
+      List<Host> hosts,
+      int httpPort,
+      IntFunction<String> names)
+      throws IOException {
     Usage.require(
         !Files.exists(folder.resolve(ClusterConfig.FILE_NAME)),
         folder + " already holds a cluster; 'cluster add-node' adds to it");
     List<Placement.Site> sites =
         IntStream.range(0, hosts.size())
-            .mapToObj(index -> new Placement.Site(nameOf(index, hosts), hosts.get(index).zone()))
+            .mapToObj(index -> new Placement.Site(names.apply(index), hosts.get(index).zone()))
             .toList();
     Set<String> taken = new HashSet<>(hosts.stream().map(Host::address).toList());
     ClusterConfig config =

@@ -65,8 +65,16 @@ public final class Node {
   private static final double LOCAL_COPY_SHARE = 0.25;
 
   private static final String AUDIT_FILE = "audit.jsonl";
+  private static final String STAGE_FOLDER = "rehearsal";
 
   static final String LEDGER_WAIT = "ledger: ";
+
+  /** Where a node runs. */
+  enum Venue {
+    OWN_MACHINE,
+    LOCAL,
+    STAGE
+  }
 
   private final ClusterConfig config;
   private final NodeConfig self;
@@ -113,12 +121,13 @@ public final class Node {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
     HeapTarget.follow(
         self.roles().equals(List.of(Role.REPLICA)) ? REPLICA_HEAP_BYTES : Long.MAX_VALUE);
-    Fiber.await(start(data, loops, managed));
+    Fiber.await(start(data, loops, managed ? Venue.LOCAL : Venue.OWN_MACHINE));
   }
 
   /** The result fails if the node must not go on. */
-  private CompletableFuture<?> start(Path data, int loops, boolean managed) throws IOException {
-    DataFolder folder = keep(DataFolder.claim(data, config.id(), self.name(), managed));
+  CompletableFuture<?> start(Path data, int loops, Venue venue) throws IOException {
+    DataFolder folder =
+        keep(DataFolder.claim(data, config.id(), self.name(), venue == Venue.LOCAL));
     NettyNetwork network =
         keep(secrets.connect(config, self.name(), loops > 0 ? loops : defaultLoops()));
     self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));
@@ -139,7 +148,15 @@ public final class Node {
       startReplica(folder.of(Role.REPLICA), network, ledger);
     }
     if (self.has(Role.GATEWAY)) {
-      startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
+      Gateway started =
+          startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
+      if (venue != Venue.STAGE) {
+        Warming warming =
+            keep(
+                Warming.start(
+                    started, ledger, data.resolve(STAGE_FOLDER), venue == Venue.OWN_MACHINE));
+        waits.add(() -> warming.holdsBack() ? Stream.of("gateway: warming up") : Stream.empty());
+      }
     }
     Optional<Instant> certificatesEnd =
         config.tls() ? Optional.of(Authority.firstEnd(secrets)) : Optional.empty();
@@ -219,8 +236,8 @@ public final class Node {
                             .orElse("waiting for the ledger")));
   }
 
-  private void startGateway(Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger)
-      throws IOException {
+  private Gateway startGateway(
+      Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger) throws IOException {
     Address.Tcp http = local(self.httpAddress());
     GatewaySettings settings =
         new GatewaySettings(
@@ -252,6 +269,7 @@ public final class Node {
                 ? Stream.empty()
                 : Stream.of("gateway: waiting for the ledger"));
     fetchFirstCatalog(network, ledger);
+    return gateway;
   }
 
   /** This gateway's part of what its machine can spare for serving copies. */
@@ -278,9 +296,14 @@ public final class Node {
             });
   }
 
+  /** What keeps it from being ready, or nothing. */
+  String awaited() {
+    return waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
+  }
+
   private NodeReport report(File disk, Optional<Instant> certificatesEnd) {
     Optional<Instant> httpsEnd = Optional.ofNullable(gateway).flatMap(Gateway::certificateEnd);
-    String waiting = waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
+    String waiting = awaited();
     return new NodeReport(
         waiting.isEmpty() ? NodeState.READY : NodeState.STARTING,
         waiting,
@@ -302,7 +325,7 @@ public final class Node {
     return part;
   }
 
-  private void stop() {
+  void stop() {
     for (AutoCloseable part : parts) {
       try {
         part.close();

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Tells balancers and operators whether this gateway is worth asking, and which nodes are down. */
@@ -31,6 +32,7 @@ public final class Probes {
       CompletableFuture.completedFuture(List.of());
   private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
   private volatile boolean leaving;
+  private volatile BooleanSupplier warming = () -> false;
 
   public Probes(Backend backend, Readiness readiness, Fleet fleet) {
     this.backend = backend;
@@ -55,6 +57,10 @@ public final class Probes {
     }
   }
 
+  public void unreadyWhile(BooleanSupplier isWarming) {
+    warming = isWarming;
+  }
+
   /** Callers share a round that is under way. */
   synchronized CompletableFuture<List<Fleet.Member>> members() {
     if (round.isDone()) {
@@ -69,6 +75,7 @@ public final class Probes {
     if (leaving) {
       throw new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
     }
+    checkWarm();
     boolean any = exchange.parameters().chooses("stores", "all", "any");
     CompletableFuture<List<Fleet.Member>> members =
         any ? CompletableFuture.completedFuture(List.of()) : members();
@@ -78,6 +85,8 @@ public final class Probes {
             .filter(node -> !node.ready())
             .map(Fleet.Member::name)
             .toList();
+    // Until it has a catalog, it cannot tell whether it needs to warm up.
+    checkWarm();
     String problem = survey.problem();
     if (problem != null && !(any && survey.servesAny())) {
       String detail = problem + (down.isEmpty() ? "" : "; not ready: " + String.join(", ", down));
@@ -92,6 +101,12 @@ public final class Probes {
       }
     }
     exchange.response().json(200, answer);
+  }
+
+  private void checkWarm() {
+    if (warming.getAsBoolean()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the gateway is warming up");
+    }
   }
 
   private boolean readsEverything(Exchange exchange, Readiness.Survey survey) {
