@@ -13,7 +13,6 @@ import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
-import dev.hindsight.gateway.call.HeadStart;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.forward.Forwarder;
@@ -122,14 +121,12 @@ public final class Gateway implements AutoCloseable {
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
     keepCurrent(engine.keyFilters(), results, ledger);
-    HeadStart headStart = new HeadStart(results, ledger.isRelayed());
     Backend backend =
         new Backend(
             ledger,
             results,
             copies,
             served,
-            headStart,
             learner::predictedMicros,
             writer,
             new Callers(ledger, settings.rootTokenHash(), policies),
@@ -156,7 +153,6 @@ public final class Gateway implements AutoCloseable {
             () -> {
               Map<String, Number> all = new TreeMap<>(learner.metrics());
               all.putAll(engine.metrics());
-              all.putAll(headStart.metrics());
               all.putAll(served.metrics());
               all.putAll(forwarder.metrics());
               all.put("hindsight_copy_bytes", copies.status().bytes());

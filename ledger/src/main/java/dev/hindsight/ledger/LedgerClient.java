@@ -37,11 +37,6 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Catalog> snapshot();
 
-  /** Whether snapshots come through relays, and so take two round trips or more. */
-  default boolean isRelayed() {
-    return false;
-  }
-
   /** The newest catalog that a snapshot has brought, however old, or null before the first. */
   @Nullable Catalog latest();
 

@@ -40,11 +40,6 @@ final class RemoteLedger implements LedgerClient {
   }
 
   @Override
-  public boolean isRelayed() {
-    return !relays.used().isEmpty();
-  }
-
-  @Override
   public @Nullable Catalog latest() {
     return snapshots.latest();
   }

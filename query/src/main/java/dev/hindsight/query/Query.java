@@ -87,15 +87,15 @@ public record Query(
     return outline.isLocal(catalog, stores, copy.at(catalog).coverage());
   }
 
-  /** The same with an empty footprint, for {@link ResultCache#stillHolds}. */
-  public Query watched(Deadline until) {
+  /** The same with an empty footprint. */
+  Query watched() {
     return new Query(
         shape,
         parameters,
         dataset,
         catalog,
         stores,
-        until,
+        deadline,
         baseline,
         cache,
         transaction,

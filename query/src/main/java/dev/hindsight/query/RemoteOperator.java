@@ -15,7 +15,6 @@ import dev.hindsight.query.plan.Leaves;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Joins batches to a fragment that stores run.
@@ -30,7 +29,7 @@ final class RemoteOperator implements Operator {
     final TupleSet keys = new TupleSet(fragment.keys().length);
     final Table rows = new Table(remote.tableSlots);
     final List<Sent> pending = new ArrayList<>();
-    ProbeOrder.@Nullable Probe probe;
+
     boolean mayLackStores;
     int unreadKeys;
     long bytes;
@@ -42,9 +41,6 @@ final class RemoteOperator implements Operator {
   private final Router router;
   private final boolean isCoverable;
 
-  /** Null unless one match for each key is enough. */
-  private final @Nullable ProbeOrder probeOrder;
-
   /**
    * Prepares a fragment.
    *
@@ -54,10 +50,7 @@ final class RemoteOperator implements Operator {
     this.dispatch = dispatch;
     remote = new RemoteFragment(dispatch, defaultAsNamed);
     fragment = dispatch.fragment();
-    probeOrder =
-        fragment.outputs().length == 0 && Long.bitCount(dispatch.stores()) > 1
-            ? new ProbeOrder()
-            : null;
+
     router = new Router(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
     isCoverable = Long.bitCount(dispatch.stores()) > 1 && router.bindsSubject();
   }
@@ -98,12 +91,11 @@ final class RemoteOperator implements Operator {
     for (List<Page> own : pages) {
       complete &= own.getLast().isLast();
     }
-    ProbeOrder.Probe probe = memory.probe;
+
     if (!complete) {
 
       forget(run, memory);
-      if ((probe != null && probe.holdsBack())
-          || (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps))) {
+      if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
         // Page by page, a row is left to the first store that holds it, so all must be asked.
         pending.forEach(sent -> sent.call().close());
         return join(run, input, stores, false, sink);
@@ -119,13 +111,7 @@ final class RemoteOperator implements Operator {
       return wanted;
     }
     remember(run, memory, pages);
-    if (probe != null) {
-      memory.probe = null;
-      send(run, memory, probe.remaining());
-      if (!pending.isEmpty()) {
-        return join(run, input, stores, covered, sink);
-      }
-    }
+
     return memory.rows.join(run, keyed, unkeyed);
   }
 
@@ -158,7 +144,7 @@ final class RemoteOperator implements Operator {
   /**
    * Sends the keys that are new, and returns each row's key number.
    *
-   * @param covered whether to leave out the stores that {@link Covers} and {@link ProbeOrder} allow
+   * @param covered whether to leave out the stores that {@link Covers} allows
    */
   private int[] ask(QueryRun run, Memory memory, Batch input, long stores, boolean covered) {
     int first = memory.keys.size();
@@ -177,10 +163,7 @@ final class RemoteOperator implements Operator {
               : Covers.Probe.NONE;
       memory.mayLackStores |= covers != Covers.Probe.NONE;
       List<Router.Target> targets = router.route(run, memory.keys, first, stores, dataset, covers);
-      if (probeOrder != null && covered && memory.probe == null && !run.query().baseline()) {
-        memory.probe = probeOrder.begin(targets);
-        targets = memory.probe == null ? targets : memory.probe.leading();
-      }
+
       send(run, memory, targets);
     }
     return numbers;
@@ -216,14 +199,12 @@ final class RemoteOperator implements Operator {
     int at = 0;
     for (int i = 0; i < pages.size(); i++) {
       int[] keys = memory.pending.get(i).keys();
-      int from = at;
+
       for (Page page : pages.get(i)) {
         page.read(run, keys, keys.length, columns, at, run.footprint());
         at += page.rows();
       }
-      if (memory.probe != null) {
-        memory.probe.matched(memory.pending.get(i).call().shard(), columns[0], from, at);
-      }
+
       // Replicas count a key once for each shard that got it.
       run.count(dispatch.firstItem(), -keys.length, 0);
     }

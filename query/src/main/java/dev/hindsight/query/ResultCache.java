@@ -174,23 +174,8 @@ public final class ResultCache implements QueryRunner {
   }
 
   /** Whether a shape's answers depend on nothing but the data. */
-  public boolean canVouchFor(Shape shape) {
+  private boolean canVouchFor(Shape shape) {
     return timeless.get(shape.id(), _ -> Outline.of(shape).dependsOnDataAlone());
-  }
-
-  /**
-   * Whether the answer that a {@linkplain Query#watched watched} query has given here is provably
-   * its answer at a later snapshot too.
-   */
-  public boolean stillHolds(Query watched, Catalog later) {
-    Catalog then = watched.catalog();
-    Footprint footprint = requireNonNull(watched.footprint());
-    // A ledger that was rebuilt counts versions anew, but shares no summary with the old one.
-    return later == then
-        || (later.summary() == then.summary()
-            && later.version() >= then.version()
-            && !footprint.isTooLarge()
-            && clock.untouchedSince(footprint.regions(), then.version()));
   }
 
   @Override
@@ -209,9 +194,7 @@ public final class ResultCache implements QueryRunner {
         && clock.untouchedSince(entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
       hits.increment();
-      if (query.footprint() != null) {
-        Arrays.stream(entry.regions).forEach(query.footprint()::add);
-      }
+
       sink.plan(entry.plan, entry.source);
       sink.served(Served.CACHE);
       if (entry.rows > 0) {
@@ -231,7 +214,7 @@ public final class ResultCache implements QueryRunner {
   }
 
   private void fill(Key key, Query query, ResultSink sink) {
-    Query watched = query.footprint() != null ? query : query.watched(query.deadline());
+    Query watched = query.watched();
     Footprint footprint = requireNonNull(watched.footprint());
     Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
     next.run(watched, recorder);

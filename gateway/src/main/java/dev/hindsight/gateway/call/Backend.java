@@ -22,7 +22,6 @@ public record Backend(
     QueryRunner runner,
     ServingCopy copy,
     ServedCounts served,
-    HeadStart headStart,
     ToDoubleFunction<Query> predictedMicros,
     Writer writer,
     Callers callers,

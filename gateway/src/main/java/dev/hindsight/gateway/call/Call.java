@@ -104,28 +104,8 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
-    return adopt(backend.ledger().snapshot());
-  }
-
-  /** Waits for a snapshot that was asked for since this call arrived, and makes it its own. */
-  Catalog adopt(CompletableFuture<Catalog> snapshot) {
-    catalog = exchange.await(snapshot);
+    catalog = exchange.await(backend.ledger().snapshot());
     return catalog;
-  }
-
-  /** The query as if on an older catalog. Null if that refuses it, or this has a snapshot. */
-  @Nullable Query supposing(Catalog older, Supplier<Query> query) {
-    if (catalog != null) {
-      return null;
-    }
-    catalog = older;
-    try {
-      return query.get();
-    } catch (HindsightException _) {
-      return null;
-    } finally {
-      catalog = null;
-    }
   }
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */

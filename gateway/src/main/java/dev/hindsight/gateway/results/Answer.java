@@ -38,7 +38,6 @@ public abstract sealed class Answer implements ResultSink
   private int sendAtBytes = HELD_BYTES;
   private long count;
   private Served served = Served.STORES;
-  private Runnable beforeSending = () -> {};
 
   Answer(Exchange exchange, Format format) {
     this.exchange = exchange;
@@ -77,11 +76,6 @@ public abstract sealed class Answer implements ResultSink
     return true;
   }
 
-  /** Sets what runs before a part leaves ahead of the end. It may throw to prevent that. */
-  public final void beforeSending(Runnable check) {
-    beforeSending = check;
-  }
-
   /** The rows or triples so far. */
   public final long count() {
     return count;
@@ -110,7 +104,7 @@ public abstract sealed class Answer implements ResultSink
     count++;
     if (out.length() >= sendAtBytes) {
       exchange.check();
-      beforeSending.run();
+
       response().part(out.bytes(), out.length());
       out.clear();
       sendAtBytes = PART_BYTES;

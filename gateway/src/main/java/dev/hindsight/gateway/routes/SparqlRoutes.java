@@ -154,10 +154,6 @@ record SparqlRoutes(Learner learner, Forwarder forwarder) {
     if (forwarded != null) {
       label(call, forwarded.version());
       forwarded.passRows(answer);
-    } else if (call.backend()
-        .headStart()
-        .fill(call, () -> call.query(parsed, dataset, null), answer)) {
-      label(call);
     } else {
       Query query = call.admit(parsed, dataset);
       label(call);

@@ -19,7 +19,6 @@ import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
-import dev.hindsight.query.ResultCache;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -71,7 +70,6 @@ class CallTest {
             runner,
             ServingCopy.NONE,
             new ServedCounts(),
-            new HeadStart(new ResultCache(runner), false),
             _ -> predictedMicros,
             new Writer(networks.start("gateway"), ledger, scratch),
             new Callers(ledger, null, new Policies(ledger, Policy.NONE, true)),
