@@ -15,11 +15,9 @@ import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +37,12 @@ final class Base {
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
+
+  /** A store that is added later lies in a layer of its own, so a failure is first tried again. */
+  private static final int EXTRACT_ATTEMPTS = 3;
+
+  /** One store's files, which hold it as of a position. */
+  private record Extracted(int store, Position position, List<Path> files) {}
 
   private final Copy copy;
   private final LedgerClient ledger;
@@ -108,23 +112,19 @@ final class Base {
 
   /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
   void extract(List<Integer> stores) throws IOException {
-    Catalog catalog = snapshot();
     Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
     try {
       AtomicLong total = new AtomicLong(copy.bytes());
-      Map<Integer, CompletableFuture<List<Path>>> asked = new TreeMap<>();
-      stores.forEach(store -> asked.put(store, extract(catalog, store, folder, total)));
-      List<Integer> answered = new ArrayList<>();
-      List<Path> files = new ArrayList<>();
-      asked.forEach(
-          (store, answer) -> {
-            try {
-              files.addAll(Fiber.await(answer));
-              answered.add(store);
-            } catch (HindsightException failure) {
-              LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
-            }
-          });
+      List<Extracted> answered =
+          stores.stream()
+              .map(
+                  store ->
+                      CompletableFuture.supplyAsync(() -> insist(store, folder, total), threads))
+              .toList()
+              .stream()
+              .flatMap(answer -> Fiber.await(answer).stream())
+              .toList();
+      List<Path> files = answered.stream().flatMap(store -> store.files.stream()).toList();
       long extractBytes = bytesOf(files);
       List<Path> merged =
           files.size() <= 1
@@ -138,15 +138,33 @@ final class Base {
         copy.end("it does not fit");
       }
       add(merged);
-      answered.forEach(store -> copy.reached(store, Position.of(catalog)));
+      answered.forEach(each -> copy.reached(each.store, each.position));
     } finally {
       Folders.delete(folder);
     }
   }
 
+  private Optional<Extracted> insist(int store, Path folder, AtomicLong total) {
+    for (int attempt = 0; attempt < EXTRACT_ATTEMPTS && !copy.hasEnded(); attempt++) {
+      AtomicLong own = new AtomicLong();
+      try {
+        Fiber.sleepNanos(attempt * RETRY_NANOS);
+        Catalog catalog = snapshot();
+        return Optional.of(
+            new Extracted(
+                store,
+                Position.of(catalog),
+                Fiber.await(extract(catalog, store, folder, own, total))));
+      } catch (HindsightException failure) {
+        LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
+        total.addAndGet(-own.get());
+      }
+    }
+    return Optional.empty();
+  }
+
   private CompletableFuture<List<Path>> extract(
-      Catalog catalog, int store, Path folder, AtomicLong total) {
-    AtomicLong own = new AtomicLong();
+      Catalog catalog, int store, Path folder, AtomicLong own, AtomicLong total) {
     LongConsumer checkSize =
         bytes -> {
           room.measured(catalog, copy.scope, store, own.addAndGet(bytes));

@@ -48,6 +48,8 @@ final class Copy {
   /** A query on an older snapshot asks the stores. */
   private static final int VERSIONS_KEPT = 1 << 14;
 
+  private static final int STUCK_FAILURES = 6;
+
   private record State(long version, ShardStore store, long ownVersion, Coverage coverage)
       implements ServingCopy.State {
     @Override
@@ -305,9 +307,9 @@ final class Copy {
     return lags.keySet().stream().mapToLong(id -> 1L << id).sum();
   }
 
-  /** Whether some store has failed to catch up. */
+  /** Whether some store has failed to catch up, again and again. */
   synchronized boolean isStuck() {
-    return lags.values().stream().anyMatch(lag -> lag.failures > 0);
+    return lags.values().stream().anyMatch(lag -> lag.failures >= STUCK_FAILURES);
   }
 
   /** Where the copy stands if no store lags, and otherwise null. */

@@ -35,7 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class ExtractService implements AutoCloseable {
   private static final int EXTRACT = 1;
   private static final long POLL_MILLIS = 500;
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(45);
   private static final int MOST_JOBS = 64;
 
   private static final class Job {

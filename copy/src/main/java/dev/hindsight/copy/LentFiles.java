@@ -3,6 +3,8 @@ package dev.hindsight.copy;
 import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Both ends of reading the files that another node has lent. */
 final class LentFiles {
@@ -22,11 +25,37 @@ final class LentFiles {
 
   private static final long ANSWER_MILLIS = 10_000;
 
+  /** A node that was at work on a request may be overloaded for this long before it is given up. */
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(40);
+
   private LentFiles() {}
 
   /** Answers the rest of a request for a chunk. It blocks. */
   static byte[] read(Loans loans, Decoder in) throws IOException {
     return loans.read(in.fixed(), in.natural(), in.number(), CHUNK_BYTES);
+  }
+
+  /**
+   * Asks a node that has answered before. Starting again elsewhere would add to the load that makes
+   * it slow, so only a quick failure, as of a node that is down, is final at once.
+   */
+  static byte[] insist(
+      Network network, String node, Service service, byte[] request, Runnable checkCancelled) {
+    long start = System.nanoTime();
+    while (true) {
+      checkCancelled.run();
+      long sent = System.nanoTime();
+      try {
+        return Fiber.await(network.call(node, service, request, ANSWER_MILLIS));
+      } catch (HindsightException failure) {
+        long now = System.nanoTime();
+        if (failure.code() != ErrorCode.NODE_UNREACHABLE
+            || now - sent < TimeUnit.SECONDS.toNanos(1)
+            || now - start > PATIENCE_NANOS) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Copies all files of an offer into a folder. It blocks, and the caller checks them. */
@@ -44,7 +73,6 @@ final class LentFiles {
       files.add(folder.resolve(item.name()));
       SegmentFile.download(
           offset -> {
-            checkCancelled.run();
             byte[] request =
                 new Encoder()
                     .number(READ)
@@ -52,7 +80,7 @@ final class LentFiles {
                     .number(index)
                     .number(offset)
                     .toBytes();
-            return Fiber.await(network.call(node, service, request, ANSWER_MILLIS));
+            return insist(network, node, service, request, checkCancelled);
           },
           item.length(),
           files.getLast());

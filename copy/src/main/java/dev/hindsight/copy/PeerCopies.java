@@ -38,9 +38,9 @@ final class PeerCopies {
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   /** A silent builder may only be busy. It is waited for about as long as building would take. */
-  private static final long SILENCE_NANOS_PER_BYTE = 100;
+  private static final long SILENCE_NANOS_PER_BYTE = 400;
 
-  private static final long MOST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MOST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(90);
   private static final int BUILDERS_ASKED = 3;
   private static final int OTHERS_ASKED = 2;
 

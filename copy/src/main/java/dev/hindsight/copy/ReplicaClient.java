@@ -53,10 +53,9 @@ final class ReplicaClient {
         node -> {
           byte[] request =
               ExtractService.request(ThreadLocalRandom.current().nextLong(), catalog, shard, scope);
-          byte[] reply = {};
+          byte[] reply = Fiber.await(network.call(node, Service.EXTRACT, request, ANSWER_MILLIS));
           while (reply.length == 0) {
-            checkCancelled.run();
-            reply = Fiber.await(network.call(node, Service.EXTRACT, request, ANSWER_MILLIS));
+            reply = LentFiles.insist(network, node, Service.EXTRACT, request, checkCancelled);
           }
           Loans.Offer offer = Loans.Offer.decode(reply);
           checkSize.accept(offer.files().stream().mapToLong(Loans.Item::length).sum());

@@ -421,6 +421,10 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
   private byte[] lend(Scope scope) throws IOException {
     asked = true;
+    Kept building = next;
+    if (building != null && building.copy.scope.equals(scope) && !lastBuildFailed) {
+      return PeerCopies.Answer.LATER.encode().toBytes();
+    }
     Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = current;
     if (serving != null && serving.copy.scope.equals(scope) && serving.copy.wear() == null) {
