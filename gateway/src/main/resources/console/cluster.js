@@ -2,6 +2,7 @@
 
 import { json } from "./api.js";
 import { button, byId, card, chip, count, html, millis, note, shapeLink, table } from "./dom.js";
+import { show } from "./redraw.js";
 
 function replica({ node, voter, serving, lag }) {
   const name = voter ? node : `${node} (follower)`;
@@ -25,7 +26,8 @@ export async function storesPage() {
     ]),
   );
   return () =>
-    byId("stores").replaceChildren(
+    show(
+      byId("stores"),
       card(
         html("div", { class: "bar" }, html("strong", {}, "Stores"), html("span", {}, `version ${count(version)}`)),
         table(["Store", "State", "Graphs", "Shard", "Last commit", "Replicas, and their lag in versions"], rows),
@@ -35,21 +37,21 @@ export async function storesPage() {
 
 export async function runningPage(act) {
   const { queries } = await json("queries");
-  const rows = queries
-    .toSorted((one, other) => other.seconds - one.seconds)
-    .map((query) => [
-      millis(query.seconds * 1000),
-      chip(query.state),
-      query.client,
-      query.shape && shapeLink(query.shape),
-      html("pre", {}, query.text),
-      button("Cancel", () => act(() => json(`queries/${query.id}`, { method: "DELETE" }))),
-    ]);
+  const rows = queries.map((query) => [
+    millis(query.seconds * 1000),
+    chip(query.state),
+    [query.caller, html("small", {}, query.client)],
+    query.shape && shapeLink(query.shape),
+    html("pre", {}, query.text),
+    button("Cancel", () => act(() => json(`queries/${query.id}`, { method: "DELETE" }))),
+  ]);
   return () =>
-    byId("running").replaceChildren(
+    show(
+      byId("running"),
       card(
         html("div", { class: "bar" }, html("strong", {}, "Running on this gateway")),
-        rows.length > 0 ? table(["For", "State", "Client", "Shape", "Text", ""], rows) : note("Nothing is running."),
+        table(["For", "State", "Caller", "Shape", "Text", ""], rows, queries.map((query) => query.id)),
+        rows.length === 0 && note("Nothing is running."),
       ),
     );
 }

@@ -4,7 +4,7 @@ export const byId = (id) => document.getElementById(id);
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name, value);
+    if (typeof value === "function") element[`on${name}`] = value;
     else element.setAttribute(name, value);
   }
   element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
@@ -30,8 +30,9 @@ export const shortId = (id) => html("code", { title: id }, id.slice(0, 8));
 
 export const shapeLink = (id) => html("a", { href: `#shapes/${id}` }, shortId(id));
 
-export function table(headings, rows) {
-  const row = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+/** With `keys`, one for each row, a redraw keeps every row to what it stands for. */
+export function table(headings, rows, keys = []) {
+  const row = (tag, cells, key) => html("tr", key ? { "data-key": key } : {}, cells.map((cell) => html(tag, {}, cell)));
   return html(
     "div",
     { class: "scroll" },
@@ -39,7 +40,7 @@ export function table(headings, rows) {
       "table",
       {},
       html("thead", {}, row("th", headings)),
-      html("tbody", {}, rows.map((cells) => row("td", cells))),
+      html("tbody", {}, rows.map((cells, index) => row("td", cells, keys[index]))),
     ),
   );
 }

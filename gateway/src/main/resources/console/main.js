@@ -1,15 +1,18 @@
 // Shows the page that the address names, and keeps it current.
 
-import { call, setToken, token } from "./api.js";
+import { setToken, token } from "./api.js";
 import { runningPage, storesPage } from "./cluster.js";
+import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
+import "./health.js";
 import { queryPage } from "./query.js";
+import { redraw } from "./redraw.js";
 import { shapesPage } from "./shapes.js";
 
 const REFRESH_MILLIS = 2000;
 
 /** Each fetches what it needs, and returns a function that draws it. */
-const pages = { query: queryPage, shapes: shapesPage, stores: storesPage, running: runningPage };
+const pages = { query: queryPage, data: dataPage, shapes: shapesPage, stores: storesPage, running: runningPage };
 
 let turn = 0;
 let timer;
@@ -20,24 +23,12 @@ function showProblem(text) {
   byId("problem").hidden = !text;
 }
 
-/** Redrawing would take away a selection, the keyboard's place or a button that is being pressed. */
-const isInUse = () =>
-  !getSelection().isCollapsed || document.querySelector("main :active, main :is(a, button):focus-visible");
-
 async function act(action) {
   const failure = await action().then(() => null, (error) => error);
-  await refresh(true);
+  actionFailed = false;
+  await refresh(false);
   actionFailed = failure != null;
   if (failure) showProblem(failure.message);
-}
-
-async function showHealth() {
-  const failure = await call("ready").then(() => null, (error) => error);
-  Object.assign(byId("health"), {
-    textContent: failure ? "not ready" : "ready",
-    className: `chip ${failure ? "bad" : "good"}`,
-    title: failure?.message ?? "",
-  });
 }
 
 async function refresh(asked) {
@@ -51,18 +42,19 @@ async function refresh(asked) {
   }
   if (asked) actionFailed = false;
   if (asked || !document.hidden) {
-    showHealth();
     try {
-      const draw = await pages[name](act, argument);
+      const draw = await pages[name](act, argument, asked || byId(name).hidden);
       if (own !== turn) return;
       byId(name).hidden = false;
-      if (asked || !isInUse()) draw();
+      redraw(byId(name), draw, asked);
       if (!actionFailed) showProblem("");
     } catch (failure) {
       if (own !== turn) return;
       showProblem(failure.message);
       // What is on show is out of date, or was another token's.
       byId(name).hidden = true;
+      // Asking again with the same token would only fill the audit log.
+      if (failure.status === 401 || failure.status === 403) return;
     }
   }
   timer = setTimeout(refresh, REFRESH_MILLIS, false);

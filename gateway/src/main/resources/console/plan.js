@@ -25,7 +25,10 @@ function gauge(kind, rows, most, text) {
   return html("div", { class: "gauge", title: `${kind} rows` }, fill, text(rows));
 }
 
-export function plan(steps, sources = []) {
+/** Puts the query's own words for ?v0 and $1. IRIs, which may hold such text, are passed over. */
+const inOwnWords = (step, names) => step.replace(/<[^<>\s]*>|\?v\d+|\$\d+/g, (word) => names[word] ?? word);
+
+export function plan(steps, sources = [], names = {}) {
   if (steps.length === 0) return note("This plan has no steps.");
   const most = Math.max(10, ...steps.flatMap((step) => [step.estimatedRows ?? 0, step.actualRows ?? 0]));
   const drawStep = (step) => {
@@ -39,7 +42,7 @@ export function plan(steps, sources = []) {
         html(
           "div",
           { class: "what" },
-          html("code", { title: step.step }, brief(step.step)),
+          html("code", { title: inOwnWords(step.step, names) }, brief(inOwnWords(step.step, names))),
           METHODS[step.method] && chip(METHODS[step.method]),
           source && stores(source),
         ),
@@ -82,6 +85,6 @@ export function explanation(report) {
         `Ran in ${millis(actual.millis)}. Rows: ${count(actual.rows)}. Work: ${millis(actual.workMicros / 1000)}. `,
         `Requests: ${count(actual.requests)}. Stores asked: ${actual.stores.join(", ") || "none"}.`,
       ),
-    plan(report.steps, report.sources.patterns),
+    plan(report.steps, report.sources.patterns, report.names),
   );
 }

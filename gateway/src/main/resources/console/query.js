@@ -2,6 +2,7 @@
 
 import { call, form, json } from "./api.js";
 import { byId, card, html, note } from "./dom.js";
+import { classes, predicates } from "./names.js";
 import { explanation } from "./plan.js";
 import { results } from "./results.js";
 
@@ -18,11 +19,27 @@ let running;
 /** The last update: its text and key, when it was last asked for or ended, and how far it got. */
 let lastUpdate;
 
+/** A link only fills the editor. Running its text is up to whoever opens it. */
+export const linkTo = (text) => `#query/${encodeURIComponent(text)}`;
+
+/** Completes in the places where one of YASGUI's own completers would, but from the data. */
+function completeFrom(place, names) {
+  Yasgui.Yasqe.forkAutocompleter(place, {
+    name: `our-${place}`,
+    get: async (_, { autocompletionString: typed = "" }) => {
+      const all = await names().catch(() => []);
+      return [...new Set(all)].filter((iri) => iri.toLowerCase().includes(typed.toLowerCase()));
+    },
+  });
+}
+
 /** Only YASGUI's editor is used. Every setting that would have it call an address is replaced. */
 function createEditor() {
-  Yasgui.Yasqe.defaults.autocompleters = ["prefixes", "variables"];
+  completeFrom("property", async () => Object.values(await predicates()).flat().map((each) => each.predicate));
+  completeFrom("class", async () => (await classes()).map((each) => each.iri));
+  Yasgui.Yasqe.defaults.autocompleters = ["prefixes", "variables", "our-property", "our-class"];
   const created = new Yasgui.Yasqe(byId("editor"), {
-    value: sessionStorage.getItem("query") ?? FIRST_QUERY,
+    value: sessionStorage.getItem("query") ?? localStorage.getItem("query") ?? FIRST_QUERY,
     persistenceId: null,
     prefixCcApi: "prefixes.json",
     requestConfig: { endpoint: "" },
@@ -32,7 +49,10 @@ function createEditor() {
     editorHeight: "200px",
     extraKeys: { "Ctrl-Enter": run, "Cmd-Enter": run },
   });
-  created.on("change", () => sessionStorage.setItem("query", created.getValue()));
+  created.on("change", () => {
+    // A tab keeps its own text, and a new tab starts with the last that was edited.
+    for (const storage of [sessionStorage, localStorage]) storage.setItem("query", created.getValue());
+  });
   return created;
 }
 
@@ -97,5 +117,19 @@ byId("explain").addEventListener("click", () => start(explain(false)));
 byId("analyze").addEventListener("click", () => start(explain(true)));
 byId("stop").addEventListener("click", () => running.abort());
 
+byId("share").addEventListener("click", () => {
+  const link = new URL(linkTo(editor.getValue()), location).href;
+  const field = html("input", { class: "link", readonly: "", value: link, "aria-label": "Link" });
+  byId("shared").replaceChildren(field);
+  field.select();
+  navigator.clipboard?.writeText(link).catch(() => {});
+});
+
 // The editor measures itself, so it is made once its page is on show.
-export const queryPage = () => () => (editor ??= createEditor());
+export const queryPage = (act, linked) => () => {
+  editor ??= createEditor();
+  if (linked) {
+    history.replaceState(null, "", "#query");
+    editor.setValue(decodeURIComponent(linked));
+  }
+};

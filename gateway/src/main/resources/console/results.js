@@ -55,20 +55,29 @@ function term(text, prefixes) {
 
 function downloads(request, formats) {
   const status = html("span", { role: "status" }, "Download");
+  let running;
+  const stop = Object.assign(button("Stop download", () => running.abort()), { hidden: true });
   const save = async (format, ending) => {
+    running = new AbortController();
     status.textContent = "Downloading…";
+    setBusy(true);
     try {
-      const file = await (await call("sparql", form({ ...request, format }))).blob();
+      const file = await (await call("sparql", { ...form({ ...request, format }), signal: running.signal })).blob();
       const href = URL.createObjectURL(file);
       html("a", { href, download: `results.${ending}` }).click();
       URL.revokeObjectURL(href);
       status.textContent = "Download";
     } catch (failure) {
-      status.textContent = `The download failed: ${failure.message}`;
+      status.textContent = running.signal.aborted ? "The download was stopped" : `The download failed: ${failure.message}`;
     }
+    setBusy(false);
+  };
+  const setBusy = (busy) => {
+    stop.hidden = !busy;
+    for (const each of buttons) each.disabled = busy;
   };
   const buttons = formats.map(([label, format, ending]) => button(label, () => save(format, ending)));
-  return html("span", { class: "actions" }, status, buttons);
+  return html("span", { class: "actions" }, status, stop, buttons);
 }
 
 export async function results(request, declared, signal) {

@@ -2,8 +2,9 @@
 
 import { json } from "./api.js";
 import { chart } from "./chart.js";
-import { brief, button, byId, card, chip, clock, count, html, millis, note, queries, shortId, table } from "./dom.js";
+import { brief, button, byId, chip, clock, count, html, millis, note, queries, shortId, table } from "./dom.js";
 import { plan } from "./plan.js";
+import { show } from "./redraw.js";
 
 const LISTED_SHAPES = 200;
 
@@ -12,7 +13,7 @@ const state = (shape) => [chip(shape.source, shape.source), shape.pinned && chip
 function entry(shape, isChosen) {
   return html(
     "a",
-    { class: "entry", href: `#shapes/${shape.id}`, "aria-current": isChosen },
+    { class: "entry", "data-key": shape.id, href: `#shapes/${shape.id}`, "aria-current": isChosen },
     html("div", {}, shortId(shape.id), state(shape), html("span", {}, `${count(shape.queries)} × ${millis(shape.latencyMillis)}`)),
     html("small", {}, shape.patterns.map(brief).join(" · ")),
   );
@@ -21,7 +22,9 @@ function entry(shape, isChosen) {
 function shapeClass(shape, each, pin) {
   const used = new Set([each.plan, each.baselinePlan, ...shape.changes.map((change) => change.plan)]);
   const plans = each.plans.toSorted((one, other) => other.runs - one.runs);
-  return card(
+  return html(
+    "div",
+    { class: "card", "data-key": `${shape.id} ${each.class}` },
     html(
       "div",
       { class: "bar" },
@@ -41,6 +44,7 @@ function shapeClass(shape, each, pin) {
         tried.plan === each.plan ? "in use" : tried.verdict,
         used.has(tried.plan) && button("Pin", () => pin(tried.plan)),
       ]),
+      plans.map((tried) => tried.plan),
     ),
   );
 }
@@ -59,14 +63,22 @@ function history(shape, act) {
     change.reason,
   ]);
   return [
-    card(
+    html(
+      "div",
+      { class: "card", "data-key": shape.id },
       html(
         "div",
         { class: "bar" },
         html("strong", {}, "Shape ", shortId(shape.id)),
         state(shape),
         html("span", {}, queries(shape.queries)),
-        html("span", { class: "actions" }, button("Pin to baseline", () => pin("baseline")), button("Forget", forget)),
+        html(
+          "span",
+          { class: "actions" },
+          button("Pin to baseline", () => pin("baseline")),
+          Object.assign(button("Unpin", () => post("unpin")), { disabled: !shape.pinned }),
+          button("Forget", forget),
+        ),
       ),
       chart(shape.latency, shape.changes),
       changes.length > 0
@@ -90,7 +102,9 @@ export async function shapesPage(act, named) {
       )
     : [note("Shapes appear here as this gateway runs queries.")];
   return () => {
-    byId("shape-list").replaceChildren(...shapes.map((shape) => entry(shape, shape.id === id)));
-    byId("shape").replaceChildren(...details);
+    // From now on it is this shape that is shown, even when another becomes the busiest.
+    if (id && !named) window.history.replaceState(null, "", `#shapes/${id}`);
+    show(byId("shape-list"), ...shapes.map((shape) => entry(shape, shape.id === id)));
+    show(byId("shape"), ...details);
   };
 }

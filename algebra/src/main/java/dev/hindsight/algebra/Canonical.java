@@ -8,16 +8,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A query with its patterns in canonical order, and its symbols numbered as they then appear. */
-public record Canonical(Shape shape, Term[] parameters) {
+/**
+ * A query with its patterns in canonical order, and its symbols numbered as they then appear.
+ *
+ * @param slots from the numbers that were given to the shape's
+ */
+public record Canonical(Shape shape, Term[] parameters, Map<Long, Integer> slots) {
   /** Takes any numbering of slots, and the value of each parameter by its index. */
   public static Canonical of(Algebra root, List<Integer> outputs, List<Term> values) {
     Map<Long, Integer> parameters = new LinkedHashMap<>();
+    Map<Long, Integer> slots = new HashMap<>();
     Tree sorted = CanonicalOrder.sort(TreeWriter.query(root, outputs));
-    Shape shape = TreeReader.shape(renamed(sorted, new HashMap<>(), parameters));
+    Shape shape = TreeReader.shape(renamed(sorted, slots, parameters));
     return new Canonical(
         shape,
-        parameters.keySet().stream().map(old -> values.get(old.intValue())).toArray(Term[]::new));
+        parameters.keySet().stream().map(old -> values.get(old.intValue())).toArray(Term[]::new), slots);
   }
 
   private static Tree renamed(Tree tree, Map<Long, Integer> slots, Map<Long, Integer> parameters) {

@@ -27,6 +27,11 @@ final class Controls {
         decisions.next(shape.id, Decisions.WHOLE_SHAPE, plan, choicesOf(shape, plan), 0, reason));
   }
 
+  Decision unpin(KnownShape shape) {
+    return decide(
+        decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, "unpinned by an operator"));
+  }
+
   Decision forget(KnownShape shape) {
     String reason = "forgotten by an operator";
     Set<Long> classes = new TreeSet<>(shape.cells.keySet());

@@ -210,6 +210,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     return shape(id);
   }
 
+  /** Drops a shape's pin on all gateways, and keeps what has been learned. */
+  public Map<String, Object> unpin(String id) {
+    ask(() -> controls.unpin(known(id)));
+    return shape(id);
+  }
+
   /** Drops a shape's pin and learned plans on all gateways. Learning starts again. */
   public Map<String, Object> forget(String id) {
     ask(() -> controls.forget(known(id)));

@@ -25,6 +25,7 @@ final class Names {
     final List<Term> parameters = new ArrayList<>();
     final Map<Term, Operand> shared = new HashMap<>();
     final List<KnownCall> calls = new ArrayList<>();
+    final Map<Integer, Var> variables = new HashMap<>();
     final Set<Integer> tagSlots = new HashSet<>();
     int slots;
     boolean remote;
@@ -57,7 +58,9 @@ final class Names {
   }
 
   int slot(Var variable) {
-    return slots.computeIfAbsent(variable, _ -> freshSlot());
+    int slot = slots.computeIfAbsent(variable, _ -> freshSlot());
+    query.variables.putIfAbsent(slot, variable);
+    return slot;
   }
 
   List<Integer> slots(Collection<Var> variables) {
@@ -102,6 +105,11 @@ final class Names {
   /** The calls that must be checked before the query runs. */
   List<KnownCall> calls() {
     return query.calls;
+  }
+
+  /** The variables of all scopes, by slot. */
+  Map<Integer, Var> variables() {
+    return query.variables;
   }
 
   List<Term> parameters() {

@@ -1,5 +1,8 @@
 package dev.hindsight.sparql;
 
+import java.util.Map;
+import java.util.TreeMap;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.List;
@@ -17,6 +20,7 @@ public final class Queries {
   public static final String DEFAULT_BASE = "http://hindsight.invalid/";
 
   private static final int MAX_SEPARATORS_ON_OWN_STACK = 1000;
+  private static final int MAX_NAMED_PARAMETERS = 1000;
   private static final long BASE_STACK_BYTES = 1 << 20;
   private static final long STACK_BYTES_PER_SEPARATOR = 256;
 
@@ -45,6 +49,18 @@ public final class Queries {
     query.setQueryPattern(where);
     variables.forEach(query::addResultVar);
     return withinStack(() -> Translator.translate(query)).checked();
+  }
+
+  /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */
+  public static Map<String, String> namesIn(String text) {
+    Translation translation = translate(withoutByteOrderMark(text), DEFAULT_BASE);
+    Map<String, String> names = new TreeMap<>();
+    translation.slotNames().forEach((slot, name) -> names.put("?v" + slot, "?" + name));
+    Term[] parameters = translation.query().parameters();
+    for (int index = 0; index < Math.min(parameters.length, MAX_NAMED_PARAMETERS); index++) {
+      names.put("$" + (index + 1), parameters[index].toString());
+    }
+    return names;
   }
 
   /** Parses an update, with the same errors and limits as {@link #parse}. */

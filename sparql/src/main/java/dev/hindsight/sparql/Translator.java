@@ -65,7 +65,17 @@ final class Translator {
             query.hasDatasetDescription()
                 ? new Dataset(graphs(query.getGraphURIs()), graphs(query.getNamedGraphURIs()))
                 : Dataset.EVERYTHING);
-    return new Translation(parsed, List.copyOf(names.calls()));
+    Map<Integer, String> slotNames = new HashMap<>();
+    names
+        .variables()
+        .forEach(
+            (given, variable) -> {
+              Integer slot = canonical.slots().get((long) given);
+              if (slot != null && Var.isNamedVar(variable)) {
+                slotNames.put(slot, variable.getVarName());
+              }
+            });
+    return new Translation(parsed, List.copyOf(names.calls()), slotNames);
   }
 
   private void checkGrouped(Query query) {

@@ -32,6 +32,12 @@ public final class ShapesCommand {
     gateway.ask(client -> post(client.request(path(id) + "/pin", "plan", plan)));
   }
 
+  @Command(name = "unpin", description = "Let a shape's plan change again.")
+  void unpin(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "ID") String id)
+      throws IOException {
+    gateway.ask(client -> post(client.request(path(id) + "/unpin")));
+  }
+
   @Command(name = "forget", description = "Forget a shape's history and its pin.")
   void forget(@Mixin GatewayOptions gateway, @Parameters(paramLabel = "ID") String id)
       throws IOException {

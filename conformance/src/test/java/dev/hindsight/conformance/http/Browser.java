@@ -119,6 +119,14 @@ final class Browser implements AutoCloseable {
     new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
   }
 
+  void pointAt(String selector) {
+    new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector))).perform();
+  }
+
+  void clickWherePointing() {
+    new Actions(driver).click().perform();
+  }
+
   void confirm() {
     driver.switchTo().alert().accept();
   }

@@ -140,11 +140,14 @@ class ConsoleTest extends OnSmallCluster {
     load("a", numbered(40));
     load("b", "<urn:s1> <urn:q> \"one\" .");
     submit("Analyze", "SELECT * { ?s <urn:p> ?n OPTIONAL { ?s <urn:q> ?m } }", "Rows: 40.");
-    assertEquals(List.of("?v0 :q ?v2"), browser.texts(".plan li li code"));
+    assertEquals(List.of("?s :q ?m"), browser.texts(".plan li li code"));
     assertEquals(List.of("b"), browser.texts(".plan li li .store"));
     assertEquals("40", browser.texts("[title='actual rows']").getFirst());
     assertEquals(3, browser.texts("[title='estimated rows']").size());
     browser.screenshot("plan");
+    submit("Explain", "ASK { ?drug <urn:q> 'one' }", "?drug :q \"one\"");
+    submit("Analyze", "DESCRIBE <urn:s1>", "Rows: 2.");
+    browser.awaitText("#outcome", "Stores asked: a, b.");
   }
 
   @Test
@@ -160,6 +163,11 @@ class ConsoleTest extends OnSmallCluster {
     assertTrue(client.get("/shapes").body().contains("\"pinned\":true"));
     browser.screenshot("shape");
 
+    browser.click("Unpin");
+    browser.awaitText("#shape tbody", "unpinned by an operator");
+    assertFalse(client.get("/shapes").body().contains("\"pinned\":true"));
+    browser.click("Pin to baseline");
+    browser.awaitText("#shape .chip", "pinned");
     browser.click("Forget");
     browser.confirm();
     browser.awaitText("#shape tbody", "forgotten by an operator");
@@ -183,6 +191,83 @@ class ConsoleTest extends OnSmallCluster {
     submit("Run", ENDLESS, "Running");
     SmallCluster.await(() -> !client.get("/queries").json().get("queries").isEmpty());
     browser.click("Stop");
+    SmallCluster.await(() -> client.get("/queries").json().get("queries").isEmpty());
+  }
+
+  private CompletableFuture<Client.Reply> beginEndless(String mark) {
+    var reply = CompletableFuture.supplyAsync(() -> client.query(ENDLESS + "#" + mark), Thread::startVirtualThread);
+    browser.awaitText("#running pre", "#" + mark);
+    return reply;
+  }
+
+  @Test
+  void aRedrawMovesNoButtonAndKeepsASelection() {
+    load("a", numbered(3000));
+    browser.click("Running");
+    var first = beginEndless("first");
+    browser.pointAt("#running button");
+    browser.script("getSelection().selectAllChildren(document.querySelector('#running pre'))");
+    var second = beginEndless("second");
+    assertEquals(ENDLESS + "#first", browser.script("return String(getSelection())"));
+
+    cancelOldest();
+    first.join();
+    browser.awaitText("#running .gone", "#first");
+    browser.clickWherePointing();
+    assertEquals(1, client.get("/queries").json().get("queries").size());
+    cancelOldest();
+    second.join();
+  }
+
+  private void cancelOldest() {
+    client.send("DELETE", "/queries/" + client.get("/queries").json().at("/queries/0/id").asText());
+  }
+
+  @Test
+  void aSilentGatewayIsReportedWithTheOthers() {
+    browser.awaitText("#health", "ready");
+    browser.script(
+        "window.fetch = (_, { signal }) =>"
+            + " new Promise((_, fail) => signal?.addEventListener('abort', fail))");
+    browser.awaitText("#health", "no answer");
+    assertEquals(List.of("http://127.0.0.1:1"), browser.texts("#outage a"));
+  }
+
+  @Test
+  void theDatasNamesAreShownCompletedAndShared() throws IOException {
+    client.update("INSERT DATA { <urn:aspirin> a <urn:Drug> ; <urn:dose> 5, 10 }").ok();
+    browser.click("Data");
+    browser.awaitText("#data tr", "urn:Drug1urn:aspirin");
+    browser.awaitText("#data tr", "urn:dose2");
+    browser.screenshot("data");
+    browser.click("urn:dose");
+    browser.awaitText(".CodeMirror", "?subject <urn:dose> ?object");
+
+    write("");
+    browser.type(".CodeMirror textarea", "ASK { ?s <urn:do");
+    browser.pressWithControl(Keys.SPACE);
+    browser.awaitText(".CodeMirror-hint", "<urn:dose>");
+
+    String text = "INSERT DATA { <urn:s> <urn:p> '50% / é' } # shared";
+    write(text);
+    browser.click("Share");
+    String link = (String) browser.script("return document.querySelector('#shared input').value");
+    write("# the draft");
+    browser.script("sessionStorage.clear()");
+    browser.open(client.url());
+    browser.awaitText(".CodeMirror", "# the draft");
+    browser.open(link);
+    browser.awaitText(".CodeMirror", text);
+    assertEquals(3, client.quads().size());
+  }
+
+  @Test
+  void aDownloadCanBeStopped() {
+    load("a", numbered(3000));
+    submit("Run", "SELECT * { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f }", "The first 1,000 rows");
+    browser.click("CSV");
+    browser.click("Stop download");
+    browser.awaitText("#outcome", "The download was stopped");
     SmallCluster.await(() -> client.get("/queries").json().get("queries").isEmpty());
   }
 

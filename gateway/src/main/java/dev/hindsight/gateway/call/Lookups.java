@@ -70,11 +70,16 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
 
   /** The triples of some subjects, which may be blank nodes. */
   public void triplesOf(List<Term> subjects, Dataset dataset, Rows triples) {
+    queriesAbout(subjects, query -> select(query, dataset, triples));
+  }
+
+  /** The queries that {@link #triplesOf} runs. */
+  public static void queriesAbout(List<Term> subjects, Consumer<ParsedQuery> queries) {
     matching(
         List.of(SUBJECT),
         subjects.stream().map(List::of).toList(),
         pattern(PREDICATE),
-        query -> select(Queries.select(query, TRIPLE), dataset, triples));
+        query -> queries.accept(Queries.select(query, TRIPLE)));
   }
 
   /** Each quad, in any graph, with this predicate and one of these pairs of subject and object. */

@@ -1,5 +1,10 @@
 package dev.hindsight.gateway.routes;
 
+import java.util.Set;
+import java.util.Comparator;
+import dev.hindsight.core.Term;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
@@ -11,9 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Shapes and their plans, running queries, and tokens. */
+/** Shapes and their plans, running queries, predicates and tokens. */
 record AdminRoutes(Learner learner) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
+  private static final int MAX_PREDICATES = 1000;
 
   /** History holds every user's queries, so it is for administrators of the whole cluster. */
   void shapes(Call call) {
@@ -37,6 +43,7 @@ record AdminRoutes(Learner learner) {
       answer =
           switch (path.getLast()) {
             case "pin" -> learner.pin(path.getFirst(), call.parameters().required("plan"));
+            case "unpin" -> learner.unpin(path.getFirst());
             case "forget" -> learner.forget(path.getFirst());
             default -> throw Route.notFound(exchange);
           };
@@ -62,6 +69,33 @@ record AdminRoutes(Learner learner) {
     exchange.notes().put("cancelled", victim.caller().name());
     victim.cancel();
     exchange.response().json(200, Map.of("cancelled", path.getFirst()));
+  }
+
+  /** The busiest predicates of each store that the caller may read, with the catalog's counts. */
+  static void predicates(Call call) {
+    Route.segments(call.exchange(), 0);
+    call.exchange().allow("GET", "HEAD");
+    Rights rights = call.rights();
+    Catalog catalog = call.catalog();
+    Map<String, Object> byStore = new LinkedHashMap<>();
+    for (Store store : catalog.layout().stores()) {
+      if (rights.canRead(store.id())) {
+        Set<Term> all = catalog.summary().predicates();
+        byStore.put(store.name(), Fiber.inOneGo(all.size(), () -> busiest(all, store, catalog)));
+      }
+    }
+    call.exchange().response().json(200, Map.of("stores", byStore));
+  }
+
+  private record Tally(String predicate, long triples) {}
+
+  private static List<Tally> busiest(Set<Term> predicates, Store store, Catalog catalog) {
+    return predicates.stream()
+        .map(each -> new Tally(each.text(), catalog.counts(store.id(), each).triples()))
+        .filter(tally -> tally.triples() > 0)
+        .sorted(Comparator.comparingLong(Tally::triples).reversed())
+        .limit(MAX_PREDICATES)
+        .toList();
   }
 
   static void tokens(Call call) {

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -27,22 +28,32 @@ import java.util.Set;
 final class Descriptions implements ResultSink {
   private static final int MAX_RESOURCES = 1_000_000;
 
-  private final GraphAnswer answer;
+  private final @Nullable GraphAnswer answer;
   private final Set<Term> seen = new HashSet<>();
   private List<Term> next = new ArrayList<>();
 
-  private Descriptions(GraphAnswer answer) {
+  private Descriptions(@Nullable GraphAnswer answer) {
     this.answer = answer;
   }
 
   static Answer answer(Call call, ParsedQuery parsed, Query query) {
     GraphAnswer answer =
         new GraphAnswer(call.exchange(), Format.chosenBy(call.exchange(), true), List.of());
-    Descriptions descriptions = new Descriptions(answer);
-    call.backend().runner().run(query, descriptions);
-    parsed.described().forEach(descriptions::want);
-    descriptions.describe(new Lookups(call, null), query.dataset());
+    new Descriptions(answer).run(call, parsed, query);
     return answer;
+  }
+
+  /** The resources whose triples the answer would hold. */
+  static List<Term> subjects(Call call, ParsedQuery parsed, Query query) {
+    Descriptions descriptions = new Descriptions(null);
+    descriptions.run(call, parsed, query);
+    return List.copyOf(descriptions.seen);
+  }
+
+  private void run(Call call, ParsedQuery parsed, Query query) {
+    call.backend().runner().run(query, this);
+    parsed.described().forEach(this::want);
+    describe(new Lookups(call, null), query.dataset());
   }
 
   private void describe(Lookups lookups, Dataset dataset) {
@@ -54,7 +65,9 @@ final class Descriptions implements ResultSink {
           dataset,
           triple -> {
             Term object = requireNonNull(triple[2]);
-            answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+            if (answer != null) {
+ answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+}
             if (object.kind() == TermKind.BLANK) {
               want(object);
             }
@@ -74,12 +87,16 @@ final class Descriptions implements ResultSink {
 
   @Override
   public void plan(String id, PlanSource source) {
-    answer.plan(id, source);
+    if (answer != null) {
+ answer.plan(id, source);
+}
   }
 
   @Override
   public void served(Served by) {
-    answer.served(by);
+    if (answer != null) {
+ answer.served(by);
+}
   }
 
   @Override

@@ -20,6 +20,7 @@ enum Route {
   QUERIES,
   TOKENS,
   STORES,
+  PREDICATES,
   NODES,
   METRICS,
   HEALTH,

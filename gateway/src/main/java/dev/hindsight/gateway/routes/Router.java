@@ -122,6 +122,7 @@ public final class Router implements Consumer<Exchange> {
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> AdminRoutes.tokens(call);
       case STORES -> readiness.serveStores(call);
+      case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
       case METRICS -> metrics.serve(call);
       case CONSOLE, HEALTH, READY -> throw new IllegalArgumentException(route + " needs no call");

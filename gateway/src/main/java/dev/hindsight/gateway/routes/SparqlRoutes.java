@@ -114,7 +114,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder) {
       boolean runs = call.parameters().flag("analyze");
       Query query = runs ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
       label(call);
-      exchange.response().json(200, learner.explain(query, runs));
+      exchange.response().json(200, Explanations.of(call, learner, text, parsed, query, runs));
       return;
     }
     try {
