@@ -22,7 +22,8 @@ public record Canonical(Shape shape, Term[] parameters, Map<Long, Integer> slots
     Shape shape = TreeReader.shape(renamed(sorted, slots, parameters));
     return new Canonical(
         shape,
-        parameters.keySet().stream().map(old -> values.get(old.intValue())).toArray(Term[]::new), slots);
+        parameters.keySet().stream().map(old -> values.get(old.intValue())).toArray(Term[]::new),
+        slots);
   }
 
   private static Tree renamed(Tree tree, Map<Long, Integer> slots, Map<Long, Integer> parameters) {

@@ -1,11 +1,11 @@
 package dev.hindsight.sparql;
 
-import java.util.Map;
-import java.util.TreeMap;
-import dev.hindsight.core.Term;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

@@ -110,7 +110,8 @@ public final class GatewayClient implements AutoCloseable {
   /** An empty body is a missing node. */
   public JsonNode json(HttpRequest.Builder request) throws IOException {
     try (InputStream body = send(request.setHeader("Accept", "application/json")).body()) {
-      return Json.MAPPER.readTree(body);
+      // Closing a body before its end would close a connection that the next request may have.
+      return Json.MAPPER.readTree(body.readAllBytes());
     }
   }
 

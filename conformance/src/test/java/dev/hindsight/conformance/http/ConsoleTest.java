@@ -195,7 +195,9 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   private CompletableFuture<Client.Reply> beginEndless(String mark) {
-    var reply = CompletableFuture.supplyAsync(() -> client.query(ENDLESS + "#" + mark), Thread::startVirtualThread);
+    var reply =
+        CompletableFuture.supplyAsync(
+            () -> client.query(ENDLESS + "#" + mark), Thread::startVirtualThread);
     browser.awaitText("#running pre", "#" + mark);
     return reply;
   }

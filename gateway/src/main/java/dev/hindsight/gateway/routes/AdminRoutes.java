@@ -1,20 +1,20 @@
 package dev.hindsight.gateway.routes;
 
-import java.util.Set;
-import java.util.Comparator;
-import dev.hindsight.core.Term;
-import dev.hindsight.catalog.Store;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.learning.Learner;
+import dev.hindsight.wire.Fiber;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Shapes and their plans, running queries, predicates and tokens. */
 record AdminRoutes(Learner learner) {

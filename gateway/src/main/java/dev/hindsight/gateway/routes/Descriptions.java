@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** DESCRIBE: each resource's triples, and those of the blank nodes that they lead to. */
 final class Descriptions implements ResultSink {
@@ -66,8 +66,8 @@ final class Descriptions implements ResultSink {
           triple -> {
             Term object = requireNonNull(triple[2]);
             if (answer != null) {
- answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
-}
+              answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+            }
             if (object.kind() == TermKind.BLANK) {
               want(object);
             }
@@ -88,15 +88,15 @@ final class Descriptions implements ResultSink {
   @Override
   public void plan(String id, PlanSource source) {
     if (answer != null) {
- answer.plan(id, source);
-}
+      answer.plan(id, source);
+    }
   }
 
   @Override
   public void served(Served by) {
     if (answer != null) {
- answer.served(by);
-}
+      answer.served(by);
+    }
   }
 
   @Override

@@ -41,7 +41,8 @@ final class Explanations {
 
   private static Object sum(Object one, Object other) {
     return switch (one) {
-      case List<?> names -> Stream.concat(names.stream(), ((List<?>) other).stream()).distinct().toList();
+      case List<?> names ->
+          Stream.concat(names.stream(), ((List<?>) other).stream()).distinct().toList();
       case Double real -> real + (Double) other;
       default -> ((Number) one).longValue() + ((Number) other).longValue();
     };
