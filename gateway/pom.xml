@@ -66,6 +66,7 @@
             </goals>
             <phase>generate-resources</phase>
             <configuration>
+              <overWriteReleases>true</overWriteReleases>
               <artifactItems>
                 <artifactItem>
                   <groupId>org.webjars.npm</groupId>

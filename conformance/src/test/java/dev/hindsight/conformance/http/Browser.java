@@ -119,6 +119,16 @@ final class Browser implements AutoCloseable {
     new Actions(driver).keyDown(Keys.CONTROL).sendKeys(key).keyUp(Keys.CONTROL).perform();
   }
 
+  /** Makes the page's timers ten times as fast. */
+  void hurryClock() {
+    script(
+        """
+        const [later, limit] = [setTimeout, AbortSignal.timeout.bind(AbortSignal)];
+        window.setTimeout = (work, millis, ...rest) => later(work, millis / 10, ...rest);
+        AbortSignal.timeout = (millis) => limit(millis / 10);
+        """);
+  }
+
   void pointAt(String selector) {
     new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector))).perform();
   }

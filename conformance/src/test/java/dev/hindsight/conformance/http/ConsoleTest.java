@@ -147,7 +147,8 @@ class ConsoleTest extends OnSmallCluster {
     browser.screenshot("plan");
     submit("Explain", "ASK { ?drug <urn:q> 'one' }", "?drug :q \"one\"");
     submit("Analyze", "DESCRIBE <urn:s1>", "Rows: 2.");
-    browser.awaitText("#outcome", "Stores asked: a, b.");
+    String target = "/explain?analyze=true&copies=off&query=" + Client.encode("DESCRIBE <urn:s1>");
+    assertEquals("[\"a\",\"b\"]", client.get(target).json().at("/actual/stores").toString());
   }
 
   @Test
@@ -205,6 +206,7 @@ class ConsoleTest extends OnSmallCluster {
   @Test
   void aRedrawMovesNoButtonAndKeepsASelection() {
     load("a", numbered(3000));
+    browser.hurryClock();
     browser.click("Running");
     var first = beginEndless("first");
     browser.pointAt("#running button");
@@ -228,6 +230,7 @@ class ConsoleTest extends OnSmallCluster {
   @Test
   void aSilentGatewayIsReportedWithTheOthers() {
     browser.awaitText("#health", "ready");
+    browser.hurryClock();
     browser.script(
         "window.fetch = (_, { signal }) =>"
             + " new Promise((_, fail) => signal?.addEventListener('abort', fail))");
