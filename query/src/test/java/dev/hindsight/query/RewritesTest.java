@@ -65,6 +65,24 @@ class RewritesTest {
     assertEquals(List.of(List.of(Term.integer(6), Term.integer(22))), federation.select(query));
   }
 
+  @Test
+  void countsForEachPredicateSendNoTriples() {
+    List<RunStats> stats = new ArrayList<>();
+    List<List<Term>> rows =
+        federation.select(
+            new QueryEngine(federation, Endpoints.NONE),
+            "SELECT ?p (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?p ORDER BY ?n",
+            stats);
+
+    assertEquals(
+        List.of(
+            List.of(iri("note"), Term.integer(DOCUMENTS / 2)),
+            List.of(iri("about"), Term.integer(DOCUMENTS)),
+            List.of(iri("link"), Term.integer(2 * DOCUMENTS))),
+        rows);
+    assertTrue(stats.getFirst().work().cells() < 100, stats.getFirst().work()::toString);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = " => ",

@@ -95,7 +95,12 @@ final class RandomQuery {
     String before = oneIn(2) ? triple() : oneIn(2) ? values() : "";
     String body = oneIn(3) ? "{ " + select() + " }" : group();
     String where =
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
+          case 3 ->
+              before
+                  + " { SELECT (?p AS ?a) (COUNT(*) AS ?z0) { "
+                  + pick("?b", node())
+                  + " ?p ?c } GROUP BY ?p }";
           case 0 -> before + " GRAPH ?g " + body + " VALUES ?g { :g0 :g2 UNDEF }";
           case 1 ->
               before + pick(" OPTIONAL ", " FILTER EXISTS ") + "{ GRAPH ?g " + unassigning() + " }";

@@ -315,14 +315,7 @@ public final class PlanBuilder {
     Algebra modifier = subquery.modifiers().get(depth);
     Demand below = Modifiers.below(modifier, demand);
     if (shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
-      if (QuickCount.applies(modifier, subquery.body())
-          && sources.isLocal(subquery.body().items().getFirst().id())) {
-        Pattern counted = (Pattern) subquery.body().items().getFirst().operation();
-        readLocally(counted);
-        return QuickCount.local(modifier, counted);
-      }
-      Plan count =
-          QuickCount.of(modifier, subquery.body(), sources, leaves, keySlot, demand.forgets());
+      Plan count = quickCount(modifier, subquery.body(), demand);
       Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
       if (inStores != null) {
         return inStores;
@@ -340,6 +333,15 @@ public final class PlanBuilder {
     return demand.forgets() && !(modifier instanceof Algebra.Project)
         ? Modifiers.spilling(plan)
         : plan;
+  }
+
+  private @Nullable Plan quickCount(Algebra modifier, Block body, Demand demand) {
+    if (!QuickCount.applies(modifier, body) || !sources.isLocal(body.items().getFirst().id())) {
+      return QuickCount.of(modifier, body, sources, leaves, keySlot, demand.forgets());
+    }
+    Pattern counted = (Pattern) body.items().getFirst().operation();
+    readLocally(counted);
+    return QuickCount.local(modifier, counted, sources.catalog());
   }
 
   /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */

@@ -1,5 +1,7 @@
 package dev.hindsight.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
@@ -14,33 +16,42 @@ import dev.hindsight.engine.Run;
 import dev.hindsight.engine.Sink;
 import dev.hindsight.engine.fragment.Fragment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the matches of one pattern from the stores' indexes. Stores whose namespaces prove that
  * they share no triple just say how many they hold. Only the triples of the others are read, to
- * leave out those already counted.
+ * leave out those already counted. It may group by the predicate, since it counts each apart
+ * anyway.
  *
- * @param counts each gives numbers in {@code slots[0]}
- * @param remainders each gives rows to be counted
+ * @param keys the predicate's slot, or none for one total
  */
-record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
-    implements Operator {
+record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Operator {
+  /**
+   * The count of one predicate, or of all if it is null.
+   *
+   * @param counts gives numbers in {@code slots[0]}
+   * @param remainder gives further rows to be counted
+   */
+  private record Tally(@Nullable Term predicate, Operator counts, @Nullable Operator remainder) {}
+
   private static final int MAX_PREDICATES = 1000;
 
   static boolean applies(Algebra modifier, Block body) {
     return modifier instanceof Algebra.Group(_, var keys, var aggregates)
-        && keys.isEmpty()
         && !aggregates.isEmpty()
         && body.items().size() == 1
         && body.items().getFirst().operation() instanceof Pattern pattern
         && !(pattern.predicate() instanceof Operand.Parameter)
+        && Slots.of(pattern.predicate()).containsAll(Slots.of(keys))
         && pattern.places().stream().filter(Operand.Variable.class::isInstance).count()
             == pattern.variables().size()
         && aggregates.stream()
@@ -56,10 +67,35 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
   }
 
   /** Such a count in the serving copy, which holds each triple once. */
-  static Plan local(Algebra modifier, Pattern pattern) {
+  static @Nullable Plan local(Algebra modifier, Pattern whole, Catalog catalog) {
     int[] slots = slotsOf(modifier);
-    Operator count = Operators.compile(new Plan.Count(pattern.match(false), slots[0]));
-    return new Plan.External(new QuickCount(List.of(count), List.of(), slots));
+    int[] keys = keysOf(modifier);
+    Function<Pattern, Tally> tally =
+        pattern ->
+            new Tally(
+                pattern.fixedPredicate(),
+                Operators.compile(new Plan.Count(pattern.match(false), slots[0])),
+                null);
+    if (keys.length == 0) {
+      return new Plan.External(new QuickCount(List.of(tally.apply(whole)), keys, slots));
+    }
+    Collection<Term> predicates = catalog.summary().predicates();
+    return predicates.size() > MAX_PREDICATES
+        ? null
+        : new Plan.External(
+            new QuickCount(
+                predicates.stream().map(each -> tally.apply(with(each, whole))).toList(),
+                keys,
+                slots));
+  }
+
+  private static Pattern with(Term predicate, Pattern pattern) {
+    return new Pattern(
+        pattern.subject(), new Operand.Constant(predicate), pattern.object(), pattern.graph());
+  }
+
+  private static int[] keysOf(Algebra modifier) {
+    return Slots.of(((Algebra.Group) modifier).keys()).toArray();
   }
 
   private static int[] slotsOf(Algebra modifier) {
@@ -91,11 +127,9 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
             .mapToInt(Integer::intValue)
             .toArray();
     int[] none = {};
-    QuickCount count = new QuickCount(new ArrayList<>(), new ArrayList<>(), slots);
+    List<Tally> tallies = new ArrayList<>();
     for (Term predicate : predicates) {
-      Pattern pattern =
-          new Pattern(
-              whole.subject(), new Operand.Constant(predicate), whole.object(), whole.graph());
+      Pattern pattern = with(predicate, whole);
       Plan.Match match = pattern.match(false);
       long stores = sources.of(item.id()) & catalog.summary().stores(predicate);
       long apart = pattern.graph() == null ? apart(catalog, predicate, stores) : stores;
@@ -108,7 +142,7 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
                       pattern,
                       keySlot,
                       forgets && fragment.plan() == match && fragment.keys().length == 0));
-      count.counts.add(
+      Operator counts =
           remote.apply(
               new Fragment(
                   new Plan.Count(match, slots[0]),
@@ -118,7 +152,8 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
                   none,
                   new int[] {slots[0]},
                   true),
-              apart));
+              apart);
+      Operator remainder = null;
       if (apart != stores) {
         int[] variables = pattern.variables().toArray();
         Operator rest =
@@ -128,29 +163,57 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
         Operator held =
             remote.apply(
                 new Fragment(match, keySlot + 2, none, parameters, variables, none, true), apart);
-        count.remainders.add(without(rest, held, slots[0]));
+        remainder = without(rest, held, slots[0]);
       }
+      tallies.add(new Tally(predicate, counts, remainder));
     }
-    return new Plan.External(count);
+    return new Plan.External(new QuickCount(tallies, keysOf(modifier), slots));
   }
 
   @Override
   public boolean run(Run run, Batch unit, Sink sink) {
     prefetch(run, unit);
-    long[] total = {0};
-    for (Operator count : counts) {
-      count.run(
-          run,
-          unit,
-          numbers -> {
-            for (int row = 0; row < numbers.size(); row++) {
-              total[0] += Long.parseLong(run.terms().term(numbers.value(slots[0], row)).text());
-            }
-            return true;
-          });
+    long[] found = tallies.stream().mapToLong(tally -> counted(run, unit, tally.counts)).toArray();
+    for (int i = 0; i < found.length; i++) {
+      found[i] += rowsOf(run, unit, tallies.get(i).remainder);
     }
-    for (Operator remainder : remainders) {
-      remainder.run(
+    long[] totals = keys.length == 0 ? new long[] {Arrays.stream(found).sum()} : found;
+    int[][] columns = new int[unit.columns().length][];
+    for (int slot : slots) {
+      columns[slot] =
+          Arrays.stream(totals)
+              .mapToInt(total -> run.terms().intern(Term.integer(total)))
+              .toArray();
+    }
+    for (int key : keys) {
+      columns[key] =
+          tallies.stream()
+              .mapToInt(tally -> run.terms().intern(requireNonNull(tally.predicate)))
+              .toArray();
+    }
+    return new Batch(columns, totals.length)
+        .where(row -> keys.length == 0 || totals[row] > 0)
+        .pushTo(sink);
+  }
+
+  private long counted(Run run, Batch unit, Operator counts) {
+    long[] total = {0};
+    counts.run(
+        run,
+        unit,
+        numbers -> {
+          for (int row = 0; row < numbers.size(); row++) {
+            total[0] += Long.parseLong(run.terms().term(numbers.value(slots[0], row)).text());
+          }
+          return true;
+        });
+    return total[0];
+  }
+
+  private static long rowsOf(Run run, Batch unit, @Nullable Operator source) {
+    long[] total = {0};
+    if (source != null) {
+      source.run(
           run,
           unit,
           rows -> {
@@ -158,16 +221,12 @@ record QuickCount(List<Operator> counts, List<Operator> remainders, int[] slots)
             return true;
           });
     }
-    Batch result = unit;
-    for (int slot : slots) {
-      result = result.with(slot, new int[] {run.terms().intern(Term.integer(total[0]))});
-    }
-    return sink.accept(result);
+    return total[0];
   }
 
   @Override
   public void prefetch(Run run, Batch unit) {
-    counts.forEach(count -> count.prefetch(run, unit));
+    tallies.forEach(tally -> tally.counts.prefetch(run, unit));
   }
 
   /** Stores of which no two can hold the same triple, the largest first. */
