@@ -2,6 +2,8 @@ package dev.hindsight.engine;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.TermOrder;
 import dev.hindsight.wire.Fiber;
@@ -55,6 +57,8 @@ final class OrderOperator implements Operator {
     source.prefetch(run, input);
   }
 
+  private record Sorted(Batch rows, int[] order) {}
+
   private final class Rows implements Sink, Holder, AutoCloseable {
     private final Run run;
     private final Batch none;
@@ -81,17 +85,45 @@ final class OrderOperator implements Operator {
       count += batch.size();
       run.reserve(rowBytes * batch.size());
       if ((count - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
-        Batch all = Buffer.concatenate(held);
-        held.clear();
-        lastKept = all.select(sort(run, all), (int) needed);
-        held.add(lastKept);
-        run.release(rowBytes * (count - needed));
-        count = needed;
+        cut();
       }
       if (!gathers() || (spills && run.shouldSpill(rowBytes * count))) {
         giveUpIds();
       }
       return true;
+    }
+
+    private void cut() {
+      Sorted sorted = sortOrSpill();
+      if (sorted != null) {
+        held.clear();
+        lastKept = sorted.rows.select(sorted.order, (int) needed);
+        held.add(lastKept);
+        run.release(rowBytes * (count - needed));
+        count = needed;
+      }
+    }
+
+    /** The rows held and their order, or null if ranking them took more memory than there is. */
+    private @Nullable Sorted sortOrSpill() {
+      // Each computed key becomes a term, which may be as long as its row, and cannot be taken
+      // back.
+      if (spills && computedKeys > 0 && run.bytesHeld() * (1 + computedKeys) > run.spillBytes()) {
+        giveUpIds();
+        return null;
+      }
+      try {
+        Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
+        return new Sorted(all, sort(run, all));
+      } catch (HindsightException failure) {
+        boolean lacksMemory =
+            failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.OVERLOADED;
+        if (!spills || !lacksMemory) {
+          throw failure;
+        }
+        giveUpIds();
+        return null;
+      }
     }
 
     /** Once rows are on disk, others gain from waiting in memory only if a cut may drop them. */
@@ -113,26 +145,19 @@ final class OrderOperator implements Operator {
     }
 
     boolean pushTo(Sink sink) {
-      // Sorting in memory makes a term of each computed key, which may be as long as its row.
-      if (spilled != null
-          || (spills
-              && computedKeys > 0
-              && run.bytesHeld() * (1 + computedKeys) > run.spillBytes())) {
-        giveUpIds();
-      }
+      Sorted sorted = spilled == null && count > 0 ? sortOrSpill() : null;
       if (spilled != null) {
+        giveUpIds();
         return spilled.pushTo(new TermRows(run, none.columns().length, sink), needed);
       }
       boolean wanted = true;
-      if (!held.isEmpty()) {
-        Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
-        int[] order = sort(run, all);
-        int end = (int) Math.min(needed, all.size());
-        for (int first = 0; wanted && first < end; first += run.batchRows()) {
-          int size = Math.min(run.batchRows(), end - first);
-          run.passed(size);
-          wanted = sink.accept(all.select(Arrays.copyOfRange(order, first, first + size), size));
-        }
+      int end = (int) Math.min(needed, count);
+      for (int first = 0; sorted != null && wanted && first < end; first += run.batchRows()) {
+        int size = Math.min(run.batchRows(), end - first);
+        run.passed(size);
+        wanted =
+            sink.accept(
+                sorted.rows.select(Arrays.copyOfRange(sorted.order, first, first + size), size));
       }
       return wanted;
     }
@@ -198,7 +223,15 @@ final class OrderOperator implements Operator {
 
   /** Orders some rows by their values, and returns each with its rank in the upper half. */
   private static long[] rank(Run run, int[] values, long sign, int[] order, int from) {
-    int[] ranks = TermOrder.ranks(run.terms(), values, values.length, run.deadline()::check);
+    int[] ranks =
+        TermOrder.ranks(
+            run.terms(),
+            values,
+            values.length,
+            bytes -> {
+              run.deadline().check();
+              run.checkRoomFor(bytes);
+            });
     long[] ranked = new long[values.length];
     Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
     Arrays.sort(ranked);

@@ -142,8 +142,11 @@ public abstract class Run implements Scope {
 
   /** Fails the run if it could not hold this much more. */
   final void checkRoomFor(long bytes) {
-    reserve(bytes);
-    release(bytes);
+    try {
+      reserve(bytes);
+    } finally {
+      release(bytes);
+    }
   }
 
   /** Drops all that operators remember, and the memory reserved for it. */

@@ -8,11 +8,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The order of ORDER BY. */
 public final class TermOrder {
   private static final int BETWEEN_CHECKS = 4096;
+
+  /** For the arrays here, and for those of a caller that sorts rows by the ranks. */
+  private static final int BYTES_PER_ROW = 32;
+
+  /** The objects around one distinct term's bytes. */
+  private static final int BYTES_PER_TERM = 160;
 
   private TermOrder() {}
 
@@ -52,12 +59,14 @@ public final class TermOrder {
    * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and
    * unbound is lowest. Each distinct term is read and parsed once.
    *
-   * @param check run now and then, and throws if the ranks are no longer wanted
+   * @param check hears now and then how many bytes this holds, and throws to stop it
    */
-  public static int[] ranks(Terms terms, int[] ids, int count, Runnable check) {
+  public static int[] ranks(Terms terms, int[] ids, int count, LongConsumer check) {
     long[] rowsById = new long[count];
     Arrays.setAll(rowsById, row -> (long) ids[row] << Integer.SIZE | row);
     Arrays.sort(rowsById);
+    long bytes = (long) BYTES_PER_ROW * count;
+    check.accept(bytes);
     List<Run> runs = new ArrayList<>();
     Slice slice = new Slice();
     for (int start = 0, end = 0; start < count; start = end) {
@@ -67,17 +76,19 @@ public final class TermOrder {
       }
       if (id != Terms.UNBOUND) {
         terms.read(id, slice);
-        if (runs.size() % BETWEEN_CHECKS == BETWEEN_CHECKS - 1) {
-          check.run();
+        bytes += BYTES_PER_TERM + slice.length();
+        if (runs.size() % BETWEEN_CHECKS == BETWEEN_CHECKS - 1 || slice.length() > BETWEEN_CHECKS) {
+          check.accept(bytes);
         }
         runs.add(new Run(SortKey.of(slice.toTerm()), start, end));
       }
     }
+    long held = bytes;
     int[] compared = {0};
     runs.sort(
         (left, right) -> {
           if (++compared[0] % BETWEEN_CHECKS == 0) {
-            check.run();
+            check.accept(held);
           }
           return left.key.compareTo(right.key);
         });

@@ -235,7 +235,7 @@ class EvaluatorTest {
             .toArray();
     assertArrayEquals(
         new int[] {8, 5, 3, 0, 2, 3, 1, 4, 7, 5, 6},
-        TermOrder.ranks(scope.terms(), ids, ids.length, () -> {}));
+        TermOrder.ranks(scope.terms(), ids, ids.length, _ -> {}));
   }
 
   @Test

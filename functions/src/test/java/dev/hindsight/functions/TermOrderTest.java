@@ -21,8 +21,8 @@ class TermOrderTest {
                 terms,
                 ids,
                 ids.length,
-                () -> {
-                  throw new CancellationException();
+                bytes -> {
+                  if (bytes > 4 << 20) throw new CancellationException();
                 }));
   }
 }

@@ -85,6 +85,8 @@ class SpillTest {
         "SELECT * { ?s ?p ?o } ORDER BY ?o DESC(?s) ?p",
         "SELECT ?s { ?s ?p ?o } ORDER BY DESC(?o / 7e0) STR(?s) OFFSET 9000",
         "SELECT ?s { ?s :p ?o } ORDER BY DESC(?o) ?s LIMIT 5",
+        "SELECT ?n { ?s :n ?n } ORDER BY ?n LIMIT 1500",
+        "SELECT ?n { ?s :n ?n FILTER(?n > 3500) } ORDER BY ?n",
         "SELECT DISTINCT ?s { ?s ?p ?o }",
         "SELECT DISTINCT ?o ?s { ?s ?p ?o } ORDER BY DESC(?s) ?o LIMIT 20000",
         "SELECT (COUNT(DISTINCT ?s) AS ?a) (COUNT(DISTINCT ?o) AS ?b) (COUNT(*) AS ?c) { ?s ?p ?o }",

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** What a subquery's modifiers ask of the rows below them. */
 final class Modifiers {
+  private static final long MAX_ROWS_HELD_IN_SHARD = 100_000;
+
   private Modifiers() {}
 
   static List<Expression> expressions(Algebra modifier) {
@@ -20,6 +22,20 @@ final class Modifiers {
     return modifiers.stream()
         .flatMap(modifier -> modifier.expressions().stream())
         .allMatch(Evaluator::isDeterministic);
+  }
+
+  /** Whether they hold every row that they give, and no LIMIT bounds those. Only gateways spill. */
+  static boolean mayNeedDisk(List<Algebra> modifiers) {
+    for (Algebra modifier : modifiers) {
+      if (modifier instanceof Algebra.Window(_, long offset, long limit)
+          && Math.max(offset, limit) <= MAX_ROWS_HELD_IN_SHARD) {
+        return false;
+      }
+      if (modifier instanceof Algebra.Distinct || modifier instanceof Algebra.Order) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The demand on a modifier's input, given that on its output. */

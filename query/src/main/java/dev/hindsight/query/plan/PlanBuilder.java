@@ -353,8 +353,8 @@ public final class PlanBuilder {
       return null;
     }
     Reduction reduction = new Reduction(modifier, needed, slots++);
-    // The few rows of a sort may pass a DISTINCT at the gateway, which holds their terms.
-    boolean forgets = demand.forgets() && modifier instanceof Algebra.Group;
+    // Rows of several stores pass a DISTINCT at the gateway, which holds their terms.
+    boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
     Demand whole = new Demand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
     Plan merged =
         reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));

@@ -25,6 +25,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
           when !subquery.modifiers().isEmpty()
               && QuickCount.applies(subquery.modifiers().getLast(), subquery.body()) ->
           null;
+      case Operation.Subquery subquery when Modifiers.mayNeedDisk(subquery.modifiers()) -> null;
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
           new Site(stores, null, item.variables().mentioned());
