@@ -25,6 +25,9 @@ public abstract class Run implements Scope {
 
   private static final int CHUNKS_PER_SPILL = 8;
 
+  /** Just under a power of two, since a chunk's array doubles as it grows. */
+  private static final long MAX_CHUNK_BYTES = 30 << 20;
+
   private final long nowMillis;
   private final long memoryLimitBytes;
   private final int batchRows;
@@ -137,7 +140,7 @@ public abstract class Run implements Scope {
   }
 
   final ExternalSort externalSort() {
-    return new ExternalSort(scratch(), spillBytes() / CHUNKS_PER_SPILL);
+    return new ExternalSort(scratch(), Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL));
   }
 
   /** Fails the run if it could not hold this much more. */

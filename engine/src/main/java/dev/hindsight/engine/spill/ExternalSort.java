@@ -44,7 +44,7 @@ public final class ExternalSort implements AutoCloseable {
 
     @Override
     public int compareTo(Head other) {
-      int order = compare(record, other.record);
+      int order = Arrays.compareUnsigned(record[0], other.record[0]);
       return order != 0 ? order : Integer.compare(number, other.number);
     }
   }
@@ -54,8 +54,8 @@ public final class ExternalSort implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("spill").factory());
   private CompletableFuture<List<byte[][]>> pending = CompletableFuture.completedFuture(List.of());
-  private List<byte[][]> chunk = new ArrayList<>();
-  private long bytesInChunk;
+  private Chunk filling = new Chunk();
+  private Chunk writing = new Chunk();
   private @Nullable Iterator<byte[][]> piece;
 
   // Only the sort's thread touches these.
@@ -68,26 +68,27 @@ public final class ExternalSort implements AutoCloseable {
     this.chunkBytes = chunkBytes;
   }
 
-  /** Takes ownership of a record. None may be added once {@link #next} has been called. */
+  /** Adds a record. None may be added once {@link #next} has been called. */
   public void add(byte[]... record) {
-    chunk.add(record);
-    bytesInChunk += bytes(record);
-    if (bytesInChunk > chunkBytes) {
-      List<byte[][]> full = takeChunk();
+    filling.add(record);
+    if (filling.isFull(chunkBytes)) {
+      Chunk full = filling;
       start(
           () -> {
-            full.sort(ExternalSort::compare);
             file = file == null ? new SpillFile(folder) : file;
-            written.add(file.write(full));
+            written.add(file.write(full.sorted()));
+            full.clear();
             return List.of();
           });
+      filling = writing;
+      writing = full;
     }
   }
 
   /** The next record in order, or null after the last. */
   public byte @Nullable [][] next() {
     if (piece == null) {
-      List<byte[][]> last = takeChunk();
+      Chunk last = filling;
       start(() -> beginMerge(last));
       piece = Collections.emptyIterator();
     }
@@ -95,13 +96,6 @@ public final class ExternalSort implements AutoCloseable {
       piece = start(this::merge).iterator();
     }
     return piece.hasNext() ? piece.next() : null;
-  }
-
-  private List<byte[][]> takeChunk() {
-    List<byte[][]> taken = chunk;
-    chunk = new ArrayList<>();
-    bytesInChunk = 0;
-    return taken;
   }
 
   /** Waits for the task before, starts this one, and returns what that one gave. */
@@ -124,10 +118,8 @@ public final class ExternalSort implements AutoCloseable {
     return before;
   }
 
-  private List<byte[][]> beginMerge(List<byte[][]> last) throws IOException {
-    last.sort(ExternalSort::compare);
-    Iterator<byte[][]> held = last.iterator();
-    written.add(() -> held.hasNext() ? held.next() : null);
+  private List<byte[][]> beginMerge(Chunk last) throws IOException {
+    written.add(last.sorted());
     for (SpillFile.Reader reader : written) {
       byte[][] first = reader.next();
       if (first != null) {
@@ -150,10 +142,6 @@ public final class ExternalSort implements AutoCloseable {
       }
     }
     return merged;
-  }
-
-  private static int compare(byte[][] left, byte[][] right) {
-    return Arrays.compareUnsigned(left[0], right[0]);
   }
 
   private static long bytes(byte[][] record) {

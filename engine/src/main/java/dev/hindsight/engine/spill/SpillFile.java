@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ final class SpillFile implements Closeable {
     file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  Reader write(List<byte[][]> records) throws IOException {
+  Reader write(Reader records) throws IOException {
     long usable = folder.toFile().getUsableSpace();
     if (size > usable / 3) {
       throw new HindsightException(
@@ -63,7 +62,7 @@ final class SpillFile implements Closeable {
     Deque<Block> blocks = new ArrayDeque<>();
     Encoder out = new Encoder(2 * BLOCK_BYTES);
     byte[][] previous = NO_RECORD;
-    for (byte[][] record : records) {
+    for (byte[][] record = records.next(); record != null; record = records.next()) {
       if (out.size() >= BLOCK_BYTES) {
         blocks.add(flush(out));
       }
