@@ -23,6 +23,7 @@ final class Tasks {
     tasks.lookUps();
     tasks.exports();
     tasks.aggregates();
+    tasks.analyses();
     tasks.paths();
     tasks.textFilters();
     tasks.updates();
@@ -91,6 +92,40 @@ final class Tasks {
     add(
         "ORDER BY with LIMIT 10",
         _ -> new Request.Table("SELECT ?n { ?s :name ?n } ORDER BY ?n LIMIT 10", first));
+  }
+
+  private void analyses() {
+    table(
+        "GROUP BY with a trailing VALUES",
+        "SELECT (COUNT(DISTINCT ?n) AS ?c) { ?s :parent ?p; :name ?n } GROUP BY ?p VALUES ?p { i:1 }",
+        count(item -> item == 3 || item == 4));
+    rows(
+        "Look-up under GRAPH ?g with OPTIONAL",
+        "SELECT ?n { GRAPH ?g { i:1 :name ?n OPTIONAL { i:1 :next ?x } } }",
+        "json",
+        1);
+    table(
+        "COUNT for each predicate",
+        "SELECT (COUNT(*) AS ?c) { ?s ?p ?o } GROUP BY ?p ORDER BY DESC(?p = :value) LIMIT 1",
+        items.count());
+    table(
+        "Which groups link to which",
+        "SELECT (COUNT(*) AS ?c) { SELECT DISTINCT ?a ?b { ?s :group ?a; :parent ?o . ?o :group ?b } }",
+        items.all().skip(1).map(item -> item % (2 * Items.GROUPS)).distinct().count());
+    table(
+        "COUNT DISTINCT of N names",
+        "SELECT (COUNT(DISTINCT ?n) AS ?c) { ?s :name ?n }",
+        items.count());
+    rows("ORDER BY of N rows", "SELECT * { ?s :name ?n } ORDER BY ?n", "csv", items.count());
+    table(
+        "VALUES of N items",
+        items
+            .all()
+            .mapToObj(item -> "i:" + item)
+            .collect(
+                Collectors.joining(
+                    " ", "SELECT (COUNT(*) AS ?c) { VALUES ?s { ", " } ?s :value ?v }")),
+        items.count());
   }
 
   private void paths() {

@@ -234,7 +234,7 @@ final class Specification implements Scope {
     Comparator<Integer> comparator = (_, _) -> 0;
     for (Algebra.SortKey key : order.keys()) {
       int[] ids = rows.stream().mapToInt(row -> value(key.value(), row, in)).toArray();
-      int[] ranks = TermOrder.ranks(terms, ids, ids.length, () -> {});
+      int[] ranks = TermOrder.ranks(terms, ids, ids.length, _ -> {});
       comparator = comparator.thenComparingInt(row -> key.descending() ? -ranks[row] : ranks[row]);
     }
     return IntStream.range(0, rows.size()).boxed().sorted(comparator).map(rows::get);
