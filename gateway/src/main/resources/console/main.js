@@ -2,6 +2,7 @@
 
 import { setToken, token } from "./api.js";
 import { runningPage, storesPage } from "./cluster.js";
+import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
 import "./health.js";
@@ -12,7 +13,14 @@ import { shapesPage } from "./shapes.js";
 const REFRESH_MILLIS = 2000;
 
 /** Each fetches what it needs, and returns a function that draws it. */
-const pages = { query: queryPage, data: dataPage, shapes: shapesPage, stores: storesPage, running: runningPage };
+const pages = {
+  query: queryPage,
+  data: dataPage,
+  shapes: shapesPage,
+  stores: storesPage,
+  copies: copiesPage,
+  running: runningPage,
+};
 
 let turn = 0;
 let timer;

@@ -28,7 +28,7 @@ function gauge(kind, rows, most, text) {
 /** Puts the query's own words for ?v0 and $1. IRIs, which may hold such text, are passed over. */
 const inOwnWords = (step, names) => step.replace(/<[^<>\s]*>|\?v\d+|\$\d+/g, (word) => names[word] ?? word);
 
-export function plan(steps, sources = [], names = {}) {
+export function plan(steps, sources = [], names = {}, covered = []) {
   if (steps.length === 0) return note("This plan has no steps.");
   const most = Math.max(10, ...steps.flatMap((step) => [step.estimatedRows ?? 0, step.actualRows ?? 0]));
   const drawStep = (step) => {
@@ -44,6 +44,7 @@ export function plan(steps, sources = [], names = {}) {
           { class: "what" },
           html("code", { title: inOwnWords(step.step, names) }, brief(inOwnWords(step.step, names))),
           METHODS[step.method] && chip(METHODS[step.method]),
+          covered.some(({ item }) => item === step.item) && chip("on a copy", "good"),
           source && stores(source),
         ),
         html(
@@ -80,11 +81,12 @@ export function explanation(report) {
       predicted && html("span", {}, `predicted work ${millis(predicted.mean / 1000)}`),
     ),
     note(`Why this plan: ${report.why}.`),
+    note(`Served (${report.served.by}): ${report.served.why}.`),
     actual &&
       note(
         `Ran in ${millis(actual.millis)}. Rows: ${count(actual.rows)}. Work: ${millis(actual.workMicros / 1000)}. `,
         `Requests: ${count(actual.requests)}. Stores asked: ${actual.stores.join(", ") || "none"}.`,
       ),
-    plan(report.steps, report.sources.patterns, report.names),
+    plan(report.steps, report.sources.patterns, report.names, report.served.covered),
   );
 }

@@ -18,9 +18,10 @@ import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -29,6 +30,7 @@ import java.util.function.LongConsumer;
 public final class Showcase {
   private static final int CONNECTIONS = 64;
   private static final int MOST_DRAWS = 10_000;
+  private static final int LEAST_QUERIES = 3;
   private static final double BASELINE_SHARE = 0.25;
   private static final double WRITE_SHARE = 0.02;
 
@@ -36,7 +38,11 @@ public final class Showcase {
    * One interval of the stream. Latencies are in milliseconds; a refused or failed query counts as
    * infinitely slow in percentiles, and means are over answered queries.
    */
-  public record Interval(int second, Latency learned, Latency baseline, long wrong, long failed) {}
+  public record Interval(
+      int second, Latency learned, Latency baseline, double copyShare, long wrong, long failed) {}
+
+  /** One shape: on the stores with its baseline plan and its learned one, and then on the copy. */
+  public record Gain(String query, Latency baseline, Latency learned, Latency onCopy) {}
 
   /** The latency of one planner's queries. */
   public record Latency(long queries, double meanMillis, double p50Millis, double p99Millis) {
@@ -69,48 +75,71 @@ public final class Showcase {
 
   /**
    * Streams checked queries, a part of them with {@code planner=baseline}, and reports each
-   * interval on the calling thread.
+   * interval on the calling thread. For the first half they carry {@code copies=off}.
+   *
+   * @return the busy shape that gained most, if any was asked often enough in all three ways
    */
-  public void stream(
-      List<URI> gateways,
+  public Optional<Gain> stream(
+      URI gateway,
       double queriesPerSecond,
       Duration duration,
       int intervalSeconds,
       Consumer<Interval> listener)
       throws IOException {
-    List<Endpoint> endpoints = new ArrayList<>();
-    for (URI gateway : gateways) {
-      endpoints.add(new Endpoint(gateway, null, null));
-    }
-    int seconds = (int) Math.max(1, duration.toSeconds());
+    int seconds = (int) Math.max(2, duration.toSeconds());
     int draws = Math.clamp((long) (queriesPerSecond * seconds), 1, MOST_DRAWS);
     Traffic traffic = new ModelTraffic(workload, new ModelTraffic.Options(draws, 0, false));
     Load load =
         new Load(
             queriesPerSecond, 0, 0, seconds, WRITE_SHARE, BASELINE_SHARE, true, false, Map.of());
     var options = new Driver.Options(CONNECTIONS, 1, false, Duration.ofSeconds(10));
-    AtomicReference<Tallies> interval = new AtomicReference<>(new Tallies());
+    List<Endpoint> endpoints = List.of(new Endpoint(gateway, null, null));
+    int half = seconds / 2;
     try (Driver driver = new Driver(endpoints, traffic, new Processes(), options)) {
-      Report report =
+      Report stores =
           driver.run(
-              load,
-              (second, tallies) -> {
-                requireNonNull(interval.get()).add(tallies);
-                if (second % intervalSeconds == 0 || second == seconds) {
-                  listener.accept(
-                      interval(second, requireNonNull(interval.getAndSet(new Tallies()))));
-                }
-              });
-      BenchCommand.requireCorrect(List.of(report));
+              load.withoutCopies().lasting(half / 2, half - half / 2),
+              intervals(0, half, intervalSeconds, listener));
+      Report copy =
+          driver.run(
+              load.lasting(half / 2, seconds - half - half / 2),
+              intervals(half, seconds, intervalSeconds, listener));
+      BenchCommand.requireCorrect(List.of(stores, copy));
+      return traffic.examples(1).stream()
+          .filter(example -> stores.baselineShapes.get(example.shape()).answered() >= LEAST_QUERIES)
+          .map(
+              example ->
+                  new Gain(
+                      example.text(),
+                      new Latency(stores.baselineShapes.get(example.shape())),
+                      new Latency(stores.shapes.get(example.shape())),
+                      new Latency(copy.shapes.get(example.shape()))))
+          .filter(gain -> Math.min(gain.learned.queries, gain.onCopy.queries) >= LEAST_QUERIES)
+          .max(
+              Comparator.comparingDouble(gain -> gain.baseline.p50Millis / gain.learned.p50Millis));
     }
+  }
+
+  private static Driver.Listener intervals(
+      int startSecond, int endSecond, int intervalSeconds, Consumer<Interval> listener) {
+    AtomicReference<Tallies> interval = new AtomicReference<>(new Tallies());
+    return (second, tallies) -> {
+      requireNonNull(interval.get()).add(tallies);
+      if (second % intervalSeconds == 0 || startSecond + second == endSecond) {
+        listener.accept(
+            interval(startSecond + second, requireNonNull(interval.getAndSet(new Tallies()))));
+      }
+    };
   }
 
   private static Interval interval(int second, Tallies tallies) {
     Tally all = tallies.all().values().stream().reduce(new Tally(), Tally::add);
+    Tally queries = tallies.get(Tallies.QUERIES);
     return new Interval(
         second,
-        new Latency(tallies.get(Tallies.QUERIES)),
+        new Latency(queries),
         new Latency(tallies.get(Tallies.BASELINE)),
+        (double) queries.served(Tally.Served.COPY) / Math.max(1, queries.answered()),
         all.count(Tally.Count.WRONG),
         all.unanswered());
   }

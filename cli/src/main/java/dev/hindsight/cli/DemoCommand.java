@@ -1,8 +1,11 @@
 package dev.hindsight.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.bench.Showcase;
+import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.client.Table;
 import dev.hindsight.cli.config.Settings;
 import dev.hindsight.cli.config.Topology;
 import dev.hindsight.cli.config.Usage;
@@ -15,6 +18,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
@@ -97,27 +101,37 @@ final class DemoCommand implements Callable<Integer> {
     System.out.printf(
         """
         Streaming %.0f queries a second, some with planner=baseline. Console: %s/
+        For the first half they carry copies=off, so that each asks the stores.
         The first seconds are slow on both sides, while the JVMs warm up.
 
-                 baseline, ms      learned, ms
-         time    mean     p99     mean     p99   learned mean / baseline mean
+                 baseline, ms      learned, ms   on the
+         time    mean     p99     mean     p99     copy   learned mean / baseline mean
         """,
         rate, gateway);
     List<Showcase.Interval> intervals = new ArrayList<>();
-    showcase.stream(
-        List.of(gateway),
-        rate,
-        duration,
-        Math.clamp(duration.toSeconds() / 12, 1, 10),
-        interval -> {
-          intervals.add(interval);
-          System.out.println(row(interval));
-        });
-    List<Showcase.Interval> late = intervals.subList(intervals.size() * 2 / 3, intervals.size());
+    Optional<Showcase.Gain> gain =
+        showcase.stream(
+            gateway,
+            rate,
+            duration,
+            Math.clamp(duration.toSeconds() / 12, 1, 10),
+            interval -> {
+              intervals.add(interval);
+              System.out.println(row(interval));
+            });
+    int half = Math.max(1, intervals.size() / 2);
+    List<Showcase.Interval> stores = intervals.subList(half / 2, half);
+    List<Showcase.Interval> late = intervals.subList(half + half / 2, intervals.size());
+    if (gain.isPresent()) {
+      explain(gain.get(), gateway);
+    }
     long wrong = intervals.stream().mapToLong(Showcase.Interval::wrong).sum();
     System.out.printf(
-        "%nIn the last third, the mean was %.2f ms with baseline plans and %.2f ms with learning.%n"
+        "%nOn the stores, the mean was %.2f ms with baseline plans and %.2f ms with learning.%n"
+            + "On the serving copy, it was %.2f ms and %.2f ms.%n"
             + "%,d queries, %,d wrong answers, %,d refused or failed.%n",
+        mean(stores, Showcase.Interval::baseline),
+        mean(stores, Showcase.Interval::learned),
         mean(late, Showcase.Interval::baseline),
         mean(late, Showcase.Interval::learned),
         intervals.stream().mapToLong(at -> at.baseline().queries() + at.learned().queries()).sum(),
@@ -128,17 +142,56 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
+  /** One shape's medians, with the gateway's own reasons. */
+  private static void explain(Showcase.Gain gain, URI gateway) throws IOException {
+    Table table = new Table("median", "requests", "why");
+    try (GatewayClient client = new GatewayClient(gateway.toString(), null, null)) {
+      addWay(table, gain.baseline(), analyze(client, gain, "baseline", "off"));
+      addWay(table, gain.learned(), analyze(client, gain, "learned", "off"));
+      addWay(table, gain.onCopy(), analyze(client, gain, "learned", "on"));
+    }
+    System.out.printf(
+        "%nOne shape, as 'hindsight explain' tells it:%n%s%s",
+        gain.query().indent(2), table.toString().indent(2));
+  }
+
+  private static JsonNode analyze(
+      GatewayClient client, Showcase.Gain gain, String planner, String copies) throws IOException {
+    return client.json(
+        client.request(
+            "/explain",
+            "query",
+            gain.query(),
+            "planner",
+            planner,
+            "copies",
+            copies,
+            "analyze",
+            true));
+  }
+
+  private static void addWay(Table table, Showcase.Latency latency, JsonNode report) {
+    JsonNode served = report.path("served");
+    table.add(
+        "%.2f ms".formatted(latency.p50Millis()),
+        report.path("actual").path("requests").asText(),
+        served.path("by").asText().equals("copy")
+            ? served.path("why").asText()
+            : report.path("source").asText() + " plan: " + report.path("why").asText());
+  }
+
   private static String row(Showcase.Interval interval) {
     Showcase.Latency baseline = interval.baseline();
     Showcase.Latency learned = interval.learned();
     double ratio = learned.meanMillis() / baseline.meanMillis();
-    return "%4ds %7.2f %7.1f  %7.2f %7.1f   %4.2f %s"
+    return "%4ds %7.2f %7.1f  %7.2f %7.1f   %5.0f%%   %4.2f %s"
         .formatted(
             interval.second(),
             baseline.meanMillis(),
             baseline.p99Millis(),
             learned.meanMillis(),
             learned.p99Millis(),
+            100 * interval.copyShare(),
             ratio,
             "#".repeat(Math.clamp(Math.round(ratio * BAR_WIDTH), 0, 3 * BAR_WIDTH / 2)));
   }

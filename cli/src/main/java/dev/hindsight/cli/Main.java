@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.bench.BenchCommand;
 import dev.hindsight.cli.admin.ClusterCommand;
 import dev.hindsight.cli.client.BackupCommand;
+import dev.hindsight.cli.client.CopiesCommand;
 import dev.hindsight.cli.client.ExplainCommand;
 import dev.hindsight.cli.client.ExportCommand;
 import dev.hindsight.cli.client.LoadCommand;
@@ -80,6 +81,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             StoresCommand.class,
+            CopiesCommand.class,
             ShapesCommand.class,
             QueriesCommand.class,
             TokenCommand.class,

@@ -22,6 +22,7 @@ import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
+import dev.hindsight.gateway.routes.CopyRoutes;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.Metrics;
 import dev.hindsight.gateway.routes.Probes;
@@ -155,6 +156,8 @@ public final class Gateway implements AutoCloseable {
               all.putAll(engine.metrics());
               all.putAll(served.metrics());
               all.putAll(forwarder.metrics());
+              all.put("hindsight_copy_groups", membership.groupCount());
+              all.put("hindsight_copy_limit_bytes", settings.copies().limitBytes());
               all.put("hindsight_copy_bytes", copies.status().bytes());
               all.put("hindsight_copy_builds_total", copies.status().builds());
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
@@ -168,6 +171,7 @@ public final class Gateway implements AutoCloseable {
             backend,
             learner,
             forwarder,
+            new CopyRoutes(network, gateways, settings.copies(), copies, membership, demands),
             policies,
             readiness,
             probes,

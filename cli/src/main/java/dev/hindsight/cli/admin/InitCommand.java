@@ -5,7 +5,6 @@ import dev.hindsight.cli.client.Table;
 import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.config.NodeConfig;
 import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.config.Settings;
 import dev.hindsight.cli.config.TextFiles;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.deploy.Deployment;
@@ -57,7 +56,7 @@ final class InitCommand implements Callable<Integer> {
         Deployment.create(
             out,
             topology.topology(),
-            settings.over(Settings.DEFAULT),
+            settings.of(topology.topology()),
             listed.subList(0, count),
             port);
     Table table = new Table("NAME", "ADDRESS", "ZONE", "ROLES");

@@ -2,6 +2,8 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.cli.config.Role;
 import dev.hindsight.cli.config.Settings;
+import dev.hindsight.cli.config.Topology;
+import dev.hindsight.cli.config.Usage;
 import dev.hindsight.gateway.access.Policy;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,21 @@ final class SettingsOptions {
       paramLabel = "STORE",
       description = "Never copies this store's data into gateways. Repeatable.")
   @Nullable List<String> noCopy;
+
+  /** For a new cluster. */
+  Settings of(Topology topology) {
+    checkStores(topology.stores());
+    return over(Settings.DEFAULT);
+  }
+
+  /** A misspelt name would leave the store that was meant to be copied. */
+  void checkStores(List<String> stores) {
+    for (String name : PolicyOptions.replacing(List.of(), noCopy)) {
+      Usage.require(
+          stores.contains(name),
+          "--no-copy names '%s', but the stores are %s".formatted(name, String.join(", ", stores)));
+    }
+  }
 
   Settings over(Settings former) {
     return over(former, policy.over(former.policy()));

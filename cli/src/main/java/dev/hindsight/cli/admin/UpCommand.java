@@ -2,14 +2,16 @@ package dev.hindsight.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Settings;
 import dev.hindsight.cli.config.Usage;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.cli.local.Operator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,7 @@ final class UpCommand implements Callable<Integer> {
     return LocalCluster.create(
         folder.path,
         topology.topology(),
-        settings.over(Settings.DEFAULT),
+        settings.of(topology.topology()),
         nodes == null ? 0 : nodes,
         port == null ? GatewayOptions.DEFAULT_PORT : port,
         nodePort);
@@ -85,6 +87,12 @@ final class UpCommand implements Callable<Integer> {
     LocalCluster cluster = folder.open();
     cluster.requireLocal();
     ClusterConfig config = cluster.config();
+    if (settings.noCopy != null) {
+      try (Operator operator = cluster.connect()) {
+        settings.checkStores(
+            operator.lastKnownLayout(Map.of()).stores().stream().map(Store::name).toList());
+      }
+    }
     ClusterConfig changed = config.withSettings(settings.over(config.settings()));
     boolean moves = port != null && port != config.gateways().getFirst().getPort();
     if (port != null && moves) {

@@ -17,6 +17,12 @@ final class QueryOptions {
   @Option(names = "--cache", paramLabel = "off", description = "Use no cached results or data.")
   @Nullable String cache;
 
+  @Option(
+      names = "--copies",
+      paramLabel = "off",
+      description = "Use no serving copy: ask the stores.")
+  @Nullable String copies;
+
   HttpRequest.Builder request(GatewayClient client, String path, boolean analyze)
       throws IOException {
     return client
@@ -26,6 +32,8 @@ final class QueryOptions {
             planner,
             "cache",
             cache,
+            "copies",
+            copies,
             "timeout",
             text.timeout,
             "analyze",

@@ -152,6 +152,17 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void theCopiesPageListsWhatAGroupHolds() throws IOException {
+    load("a", numbered(40));
+    submit("Run", "SELECT ?s { ?s <urn:p> ?n }", "40 rows");
+    browser.click("Copies");
+    browser.awaitText("#copies", "everything fits");
+    browser.click("group 1");
+    browser.awaitText("#copies code", ":p");
+    browser.screenshot("copies");
+  }
+
+  @Test
   void aShapeIsChartedPinnedAndForgotten() throws IOException {
     load("a", numbered(40));
     submit("Run", "SELECT ?s { ?s <urn:p> ?n ; <urn:p> ?m }", "40 rows");

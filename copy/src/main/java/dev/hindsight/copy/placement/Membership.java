@@ -39,6 +39,11 @@ public final class Membership implements Placement {
     return published.all().isEmpty() ? alike : published;
   }
 
+  /** As it last saw them. */
+  public int groupCount() {
+    return (read.groups.all().isEmpty() ? alike : read.groups).wanted().size();
+  }
+
   private Groups published(Catalog catalog) {
     Read last = read;
     Map<String, String> now = catalog.settings();

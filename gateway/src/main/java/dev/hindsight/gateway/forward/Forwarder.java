@@ -2,6 +2,7 @@ package dev.hindsight.gateway.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.placement.Demand;
@@ -14,6 +15,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.forward.Forward.Outcome;
+import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.Coverage;
@@ -23,6 +25,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,6 +58,12 @@ public final class Forwarder {
    * @param rest the rows, or the explanation as bytes of JSON
    */
   public record Reply(String holder, long version, Decoder rest) {
+    public Map<String, Object> explanation() {
+      Map<String, Object> report = new LinkedHashMap<>();
+      Json.readStored(rest.string(), JsonNode.class).forEachEntry(report::put);
+      return report;
+    }
+
     public void passRows(ResultSink sink) {
       sink.served(Served.FORWARDED);
       RowReader.read(rest, sink);

@@ -7,7 +7,6 @@ import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
-import dev.hindsight.sparql.Queries;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +17,9 @@ final class Explanations {
   private Explanations() {}
 
   static Map<String, Object> of(
-      Call call, Learner learner, String text, ParsedQuery parsed, Query query, boolean runs) {
+      Call call, Learner learner, ParsedQuery parsed, Query query, boolean runs) {
     Map<String, Object> report = learner.explain(query, runs);
-    report.put("names", call.parse(text, () -> Queries.namesIn(text)));
+
     if (runs && parsed.form() == ParsedQuery.Form.DESCRIBE) {
       // The plan only finds the resources. The rows are their triples, which other queries fetch.
       Map<Object, Object> actual = new LinkedHashMap<>(actualOf(report));

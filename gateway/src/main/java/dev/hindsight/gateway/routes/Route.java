@@ -22,6 +22,7 @@ enum Route {
   STORES,
   PREDICATES,
   NODES,
+  COPIES,
   METRICS,
   HEALTH,
   READY,

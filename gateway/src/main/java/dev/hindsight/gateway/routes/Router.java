@@ -24,6 +24,7 @@ public final class Router implements Consumer<Exchange> {
   private final Readiness readiness;
   private final Probes probes;
   private final AuditLog audit;
+  private final CopyRoutes copies;
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
@@ -33,6 +34,7 @@ public final class Router implements Consumer<Exchange> {
       Backend backend,
       Learner learner,
       Forwarder forwarder,
+      CopyRoutes copies,
       Policies policies,
       Readiness readiness,
       Probes probes,
@@ -46,7 +48,8 @@ public final class Router implements Consumer<Exchange> {
     this.probes = probes;
     this.audit = audit;
 
-    sparql = new SparqlRoutes(learner, forwarder);
+    this.copies = copies;
+    sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase);
     admin = new AdminRoutes(learner);
   }
@@ -124,6 +127,7 @@ public final class Router implements Consumer<Exchange> {
       case STORES -> readiness.serveStores(call);
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
+      case COPIES -> copies.serve(call);
       case METRICS -> metrics.serve(call);
       case CONSOLE, HEALTH, READY -> throw new IllegalArgumentException(route + " needs no call");
     }

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes a query in the same ways. */
-record SparqlRoutes(Learner learner, Forwarder forwarder) {
+record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
@@ -111,10 +111,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder) {
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
     if (explaining) {
-      boolean runs = call.parameters().flag("analyze");
-      Query query = runs ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
-      label(call);
-      exchange.response().json(200, Explanations.of(call, learner, text, parsed, query, runs));
+      exchange.response().json(200, explain(call, text, parsed, dataset));
       return;
     }
     try {
@@ -124,6 +121,25 @@ record SparqlRoutes(Learner learner, Forwarder forwarder) {
     } finally {
       logIfSlow(call);
     }
+  }
+
+  /** A forwarded query's plan is its holder's. */
+  private Map<String, Object> explain(Call call, String text, ParsedQuery parsed, Dataset dataset) {
+    boolean runs = call.parameters().flag("analyze");
+    Forwarder.Reply forwarded =
+        parsed.form() == ParsedQuery.Form.DESCRIBE
+            ? null
+            : forwarder.explain(call, text, parsed, dataset, runs);
+    Query query =
+        runs && forwarded == null ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
+    label(call, forwarded == null ? query.catalog().version() : forwarded.version());
+    Map<String, Object> report =
+        forwarded == null
+            ? Explanations.of(call, learner, parsed, query, runs)
+            : forwarded.explanation();
+    report.put("names", call.parse(text, () -> Queries.namesIn(text)));
+    report.put("served", copies.explain(query, forwarded == null ? null : forwarded.holder()));
+    return report;
   }
 
   private static void label(Call call) {

@@ -1,0 +1,238 @@
+package dev.hindsight.gateway.routes;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.ServingCopies;
+import dev.hindsight.copy.placement.Demand;
+import dev.hindsight.copy.placement.Demands;
+import dev.hindsight.copy.placement.Group;
+import dev.hindsight.copy.placement.Groups;
+import dev.hindsight.copy.placement.Membership;
+import dev.hindsight.copy.placement.Report;
+import dev.hindsight.copy.placement.Reporter;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.Served;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Sources;
+import dev.hindsight.wire.Network;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What users are told of serving copies: {@code /copies}, and a part of {@code /explain}. */
+public record CopyRoutes(
+    Network network,
+    List<String> gateways,
+    CopySettings settings,
+    ServingCopies copies,
+    Membership membership,
+    Demands demands) {
+
+  /** Groups show what all users ask for, so they are for administrators of the whole cluster. */
+  void serve(Call call) {
+    Exchange exchange = call.exchange();
+    call.rights().requireAdmin();
+    List<String> path = Route.segments(exchange, 1);
+    exchange.allow("GET", "HEAD");
+    Catalog catalog = call.catalog();
+    // A gateway that has had no query has not looked yet at whether everything fits.
+    membership.assign(catalog, copies.sizes());
+    Groups groups = membership.groups(catalog);
+    if (path.isEmpty()) {
+      exchange.response().json(200, overview(catalog, groups, Reporter.survey(network, gateways)));
+      return;
+    }
+    int number =
+        IntStream.rangeClosed(1, groups.all().size())
+            .filter(each -> path.getFirst().equals(Integer.toString(each)))
+            .findAny()
+            .orElseThrow(() -> Route.notFound(exchange));
+    exchange.response().json(200, content(catalog, groups.all().get(number - 1)));
+  }
+
+  private Map<String, Object> overview(
+      Catalog catalog, Groups groups, Map<String, Report> reports) {
+    Map<String, Object> answers = new LinkedHashMap<>();
+    for (Served by : Served.values()) {
+      answers.put(by.label(), answers(reports.values(), by));
+    }
+    return Json.object(
+        "why",
+        groups.all().isEmpty() ? whyNoGroups() : groups.reason(),
+        "neverCopied",
+        new TreeSet<>(settings.uncopied()),
+        "answers",
+        answers,
+        "percentWithNoStore",
+        percentWithNoStore(reports.values()),
+        "groups",
+        IntStream.range(0, groups.all().size())
+            .mapToObj(at -> group(catalog, at + 1, groups.all().get(at)))
+            .toList(),
+        "gateways",
+        gateways.stream().map(name -> gateway(name, groups, reports.get(name))).toList());
+  }
+
+  private String whyNoGroups() {
+    return membership.wantsCopies()
+        ? "the data does not fit, and too few queries have come to choose what to hold"
+        : "copies are switched off";
+  }
+
+  private Map<String, Object> group(Catalog catalog, int number, Group group) {
+    return Json.object(
+        "group", number,
+        "percentOfQueries", percent(group.share()),
+        "predicates", predicates(catalog, group.scope()).size(),
+        "estimatedBytes", copies.sizes().bytes(catalog, group.scope()),
+        "holders", group.holders().size());
+  }
+
+  private Map<String, Object> content(Catalog catalog, Group group) {
+    return Json.object(
+        "holders", group.holders(),
+        "leavers", group.leavers(),
+        "predicates", predicates(catalog, group.scope()));
+  }
+
+  private static List<Map<String, Object>> predicates(Catalog catalog, Scope scope) {
+    return catalog.summary().predicates().stream()
+        .sorted()
+        .filter(predicate -> (scope.stores(predicate) & catalog.summary().stores(predicate)) != 0)
+        .map(
+            predicate -> {
+              List<Store> stores =
+                  stores(catalog, scope.stores(predicate) & catalog.summary().stores(predicate));
+              return Json.object(
+                  "predicate",
+                  predicate.text(),
+                  "triples",
+                  stores.stream()
+                      .mapToLong(store -> catalog.counts(store.id(), predicate).triples())
+                      .sum(),
+                  "stores",
+                  names(stores));
+            })
+        .toList();
+  }
+
+  private static Map<String, Object> gateway(String name, Groups groups, @Nullable Report report) {
+    Group own = groups.of(name);
+    String state =
+        report == null
+            ? "silent"
+            : report.building()
+                ? "building"
+                : report.bytes() == 0
+                    ? "empty"
+                    : own != null && report.held() != Report.print(own.scope())
+                        ? "outdated"
+                        : "serving";
+    return Json.object(
+        "gateway", name,
+        "group", own == null ? 0 : groups.all().indexOf(own) + 1,
+        "state", state,
+        "bytes", report == null ? 0 : report.bytes(),
+        "limitBytes", report == null ? 0 : report.limitBytes(),
+        "percentWithNoStore", percentWithNoStore(report == null ? List.of() : List.of(report)),
+        "why", report == null ? "" : report.reason());
+  }
+
+  private static long answers(Collection<Report> reports, Served by) {
+    return reports.stream().mapToLong(report -> report.answers().get(by.ordinal())).sum();
+  }
+
+  private static double percentWithNoStore(Collection<Report> reports) {
+    long all = reports.stream().flatMap(each -> each.answers().stream()).mapToLong(n -> n).sum();
+    long asking = answers(reports, Served.MIXED) + answers(reports, Served.STORES);
+    return percent((double) (all - asking) / Math.max(1, all));
+  }
+
+  private static double percent(double share) {
+    return Math.round(1000 * share) / 10.0;
+  }
+
+  /**
+   * Where a query runs and why, and which of its patterns a copy covers.
+   *
+   * @param holder the gateway that it is forwarded to, if any
+   */
+  Map<String, Object> explain(Query query, @Nullable String holder) {
+    Catalog catalog = query.catalog();
+    Outline outline = Outline.of(query.shape());
+    Coverage own = query.copy().at(catalog).coverage();
+    Sources sources =
+        new Sources(outline, catalog, query.stores(), true, holder == null ? own : Coverage.ALL);
+    List<Integer> covered =
+        IntStream.range(0, outline.items())
+            .filter(item -> outline.pattern(item) != null && sources.of(item) != 0)
+            .filter(sources::isLocal)
+            .boxed()
+            .toList();
+    Served by =
+        holder != null
+            ? Served.FORWARDED
+            : sources.isAllLocal() ? Served.COPY : covered.isEmpty() ? Served.STORES : Served.MIXED;
+    String why =
+        switch (by) {
+          case FORWARDED ->
+              "this gateway's copy lacks some of what it reads, and " + holder + "'s holds all";
+          case COPY -> "this gateway's copy holds all that it reads";
+          default -> whyStores(query);
+        };
+    return Json.object(
+        "by",
+        by.label(),
+        "gateway",
+        holder == null ? network.self() : holder,
+        "why",
+        why,
+        "covered",
+        covered.stream()
+            .map(item -> Json.object("item", item, "pattern", outline.describe(item)))
+            .toList());
+  }
+
+  private String whyStores(Query query) {
+    if (query.copy() == ServingCopy.NONE) {
+      return "the request asked for the stores";
+    }
+    if (!membership.wantsCopies()) {
+      return "copies are switched off";
+    }
+    Catalog catalog = query.catalog();
+    Demand demand = demands.of(query.shape(), query.stores(), catalog);
+    long barred = demand.needs().anyStores() & ~settings.copiedStores(catalog.layout());
+    if (barred != 0) {
+      return "it reads what may not be copied: " + names(stores(catalog, barred));
+    }
+    membership.assign(catalog, copies.sizes());
+    Groups groups = membership.groups(catalog);
+    if (demand.holdingGroups(groups).length > 0) {
+      return "the copies that are to hold it are being built, are behind, or do not answer";
+    }
+    return groups.all().isEmpty()
+        ? whyNoGroups()
+        : "no group holds all that it reads: it is new, rare or too large";
+  }
+
+  private static List<Store> stores(Catalog catalog, long mask) {
+    return catalog.layout().stores().stream().filter(store -> (mask & store.mask()) != 0).toList();
+  }
+
+  private static String names(List<Store> stores) {
+    return stores.stream().map(Store::name).collect(Collectors.joining(", "));
+  }
+}
