@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.engine.fragment.FragmentService;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
@@ -21,9 +22,11 @@ import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -77,6 +80,34 @@ final class SmallCluster implements AutoCloseable {
 
   Client unreadyGateway(String rootToken, List<String> origins, List<String> addresses) {
     String name = "gateway-" + parts.size();
+    return start(
+        name, List.of(name), rootToken, new Policy(origins, addresses, List.of(), null), 64 << 20);
+  }
+
+  /** Starts gateways that know of each other, and returns once they are ready. */
+  List<Client> gateways(List<String> names, String rootToken, long copyBytes) {
+    Policy policy = new Policy(List.of(), List.of(), List.of(), null);
+    List<Client> clients =
+        names.stream().map(name -> start(name, names, rootToken, policy, copyBytes)).toList();
+    clients.forEach(client -> await(() -> client.get("/ready").status() == 200));
+    return clients;
+  }
+
+  /** Starts a planner's placing of copies, in quick rounds. */
+  PlacementLoop placement(List<String> gateways) {
+    Network network = networks.start("placer");
+    return keep(
+        new PlacementLoop(
+            network,
+            keep(LedgerClient.connect(network, HUB)),
+            List.of("placer"),
+            gateways,
+            Map.of(),
+            Duration.ofMillis(100)));
+  }
+
+  private Client start(
+      String name, List<String> all, String rootToken, Policy policy, long copyBytes) {
     NettyNetwork network = networks.start(name, 2);
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
     GatewaySettings settings =
@@ -88,8 +119,8 @@ final class SmallCluster implements AutoCloseable {
             GRAPH_BASE,
             hash,
             null,
-            new Policy(origins, addresses, List.of(), null),
-            new CopySettings(64 << 20, Set.of()));
+            policy,
+            new CopySettings(copyBytes, Set.of()));
     Gateway gateway =
         keep(
             Gateway.start(
@@ -97,7 +128,7 @@ final class SmallCluster implements AutoCloseable {
                 network,
                 keep(LedgerClient.connect(network, HUB)),
                 HUB,
-                List.of(name),
+                all,
                 new OnlyHub()));
 
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());

@@ -1,0 +1,306 @@
+package dev.hindsight.copy.placement;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.Sizes;
+import dev.hindsight.core.Term;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Twelve gateways in three zones, with room for about 10 of 40 predicates of one size. */
+class PlacerTest {
+  private static final int PREDICATES = 40;
+  private static final List<String> GATEWAYS =
+      IntStream.range(0, 12).mapToObj(at -> "g" + at).toList();
+  private static final Map<String, String> ZONES =
+      GATEWAYS.stream()
+          .collect(Collectors.toMap(name -> name, name -> "z" + GATEWAYS.indexOf(name) % 3));
+
+  private final Random random = new Random(1);
+  private final Set<String> silent = new HashSet<>();
+  private final Map<String, Long> held = new HashMap<>();
+  private Catalog catalog =
+      loaded(
+          Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("a"))))),
+          0,
+          PREDICATES);
+  private long limit = 12 * bytes(scope(0));
+  private double stretch;
+  private Placer placer = new Placer(ZONES);
+  private Groups groups = Groups.NONE;
+
+  private static Term predicate(int number) {
+    return Term.iri("urn:p" + number);
+  }
+
+  private static Scope scope(int... predicates) {
+    return new Scope(
+        0,
+        IntStream.of(predicates)
+            .boxed()
+            .collect(Collectors.toMap(PlacerTest::predicate, _ -> 1L, (a, _) -> a)));
+  }
+
+  private static Catalog loaded(Catalog before, int from, int to) {
+    Counts counts = new Counts(100_000, Degrees.NONE, Degrees.NONE);
+    Namespaces some = Namespaces.of(7);
+    List<CommitRecord.Effect> effects =
+        IntStream.range(from, to)
+            .mapToObj(at -> new CommitRecord.Effect(0, predicate(at), some, some, 0, counts, null))
+            .toList();
+    return before.apply(
+        new CommitRecord(new WriteId(0, 0, 0), new int[] {0}, List.of(), effects, 0));
+  }
+
+  private long bytes(Scope scope) {
+    return Sizes.bytes(catalog, scope, _ -> 1);
+  }
+
+  /** One busy shape on predicate 0, and some families of shapes on 8 predicates each. */
+  private Traffic families(int... firsts) {
+    Traffic traffic = new Traffic();
+    traffic.add(scope(0), 400 + random.nextInt(100), true);
+    for (int first : firsts) {
+      for (int at = 0; at < 8; at++) {
+        traffic.add(scope(first + at, first + (at + 1) % 8), 20 + random.nextInt(10), true);
+      }
+    }
+    return traffic;
+  }
+
+  private void round(Traffic traffic) {
+    Map<String, Report> reports = new HashMap<>();
+    for (String gateway : GATEWAYS) {
+      if (!silent.contains(gateway)) {
+        boolean allFits = bytes(Scope.whole(1)) <= limit;
+        reports.put(
+            gateway,
+            new Report(
+                limit,
+                -1,
+                allFits,
+                held.getOrDefault(gateway, 0L),
+                0,
+                false,
+                0,
+                List.of(stretch),
+                List.of(),
+                ""));
+      }
+    }
+    placer.hear(GATEWAYS, reports, traffic);
+    groups = placer.decide(catalog, groups);
+  }
+
+  private void rounds(int count, int... families) {
+    IntStream.range(0, count).forEach(_ -> round(families(families)));
+  }
+
+  private void assertCovered(int... families) {
+    for (Scope needs : families(families).seen().keySet()) {
+      assertTrue(groups.wanted().stream().anyMatch(group -> holds(group, needs)), needs::toString);
+    }
+    for (Group group : groups.wanted()) {
+      assertTrue(bytes(group.scope()) <= Placer.FILLED * limit);
+    }
+  }
+
+  private static boolean holds(Group group, Scope needs) {
+    return needs.predicates().keySet().stream().allMatch(each -> group.scope().holds(0, each));
+  }
+
+  private Map<String, Scope> scopes() {
+    return GATEWAYS.stream()
+        .collect(Collectors.toMap(name -> name, name -> groups.of(name).scope()));
+  }
+
+  @Test
+  void coversEveryShapeWithTheBusiestEverywhereAndAHolderInEachZone() {
+    rounds(1, 1, 9, 17);
+    assertEquals(Groups.NONE, groups, "one round is no evidence");
+    rounds(1, 1, 9, 17);
+
+    assertCovered(1, 9, 17);
+    assertEquals(3, groups.all().size());
+    assertEquals(
+        12, groups.all().stream().flatMap(group -> group.holders().stream()).distinct().count());
+    for (Group group : groups.all()) {
+      assertTrue(holds(group, scope(0)));
+      assertEquals(3, group.holders().stream().map(ZONES::get).distinct().count());
+    }
+  }
+
+  @Test
+  void aBusierGroupGetsMoreGateways() {
+    rounds(2, 1, 1, 1, 9);
+
+    assertEquals(
+        List.of(9, 3),
+        IntStream.of(4, 12)
+            .mapToObj(
+                at ->
+                    groups.all().stream()
+                        .filter(group -> holds(group, scope(at - 1, at, at + 1, at + 2)))
+                        .findAny()
+                        .orElseThrow()
+                        .holders()
+                        .size())
+            .toList());
+  }
+
+  @Test
+  void noiseABurstAPauseOrANewPlannerMovesNothing() {
+    rounds(2, 1, 9, 17);
+    Groups first = groups;
+
+    rounds(20, 1, 9, 17);
+    rounds(1, 25);
+    rounds(3, 1, 9, 17);
+    silent.addAll(first.all().getFirst().holders());
+    rounds(Placer.ROUNDS_UNTIL_GONE / 2, 1, 9, 17);
+    placer = new Placer(ZONES);
+    rounds(Placer.ROUNDS_UNTIL_GONE / 2, 1, 9, 17);
+    silent.clear();
+    IntStream.range(0, 100).forEach(_ -> round(new Traffic()));
+
+    assertEquals(first, groups);
+  }
+
+  @Test
+  void aNewFamilyOfShapesTakesOverOnlyTheGatewaysOfTheOneThatEnded() {
+    rounds(2, 1, 9, 17);
+    Map<String, Scope> before = scopes();
+    before.forEach((gateway, scope) -> held.put(gateway, Report.print(scope)));
+
+    rounds(8, 1, 9, 25);
+
+    assertCovered(1, 9, 25);
+    List<String> moved =
+        GATEWAYS.stream().filter(name -> !before.get(name).equals(scopes().get(name))).toList();
+    assertTrue(moved.size() <= 4, moved::toString);
+    assertEquals(
+        Set.copyOf(moved),
+        groups.all().stream()
+            .flatMap(group -> group.leavers().stream())
+            .collect(Collectors.toSet()));
+
+    scopes().forEach((gateway, scope) -> held.put(gateway, Report.print(scope)));
+    round(new Traffic());
+    assertTrue(groups.all().stream().allMatch(group -> group.leavers().isEmpty()));
+    assertEquals(groups.wanted(), groups.all());
+  }
+
+  @Test
+  void whollyNewShapesAreCoveredAfterTwoRounds() {
+    rounds(30, 1, 9);
+    IntStream.range(0, 2)
+        .forEach(
+            _ -> {
+              Traffic traffic = families(17, 25);
+              traffic.seen().remove(scope(0));
+              round(traffic);
+            });
+
+    assertTrue(
+        groups.wanted().stream()
+            .anyMatch(group -> holds(group, scope(17, 18, 19, 20, 21, 22, 23, 24))));
+    assertTrue(
+        groups.wanted().stream()
+            .anyMatch(group -> holds(group, scope(25, 26, 27, 28, 29, 30, 31, 32))));
+  }
+
+  @Test
+  void aGroupWhoseHoldersStayAwayGetsOthers() {
+    rounds(2, 1, 9, 17);
+    Group deserted = groups.all().getLast();
+    silent.addAll(deserted.holders().subList(0, 3));
+
+    rounds(Placer.ROUNDS_UNTIL_GONE + 1, 1, 9, 17);
+
+    assertCovered(1, 9, 17);
+    for (Group group : groups.wanted()) {
+      assertTrue(group.holders().stream().filter(name -> !silent.contains(name)).count() >= 2);
+    }
+  }
+
+  @Test
+  void aGroupThatGrowsOrProvesLargerIsPackedAnew() {
+    rounds(2, 1, 9, 17);
+    catalog = loaded(catalog, 1, 4);
+    rounds(1, 1, 9, 17);
+    assertTrue(groups.wanted().stream().allMatch(group -> bytes(group.scope()) <= limit * 0.97));
+
+    stretch = 2;
+    rounds(1, 1, 9, 17);
+    assertFalse(groups.wanted().isEmpty());
+    assertTrue(groups.wanted().stream().allMatch(group -> 2 * bytes(group.scope()) <= limit));
+  }
+
+  @Test
+  void groupsEndWhenEverythingFits() {
+    rounds(2, 1, 9);
+    assertNotEquals(Groups.NONE, groups);
+    limit *= 10;
+    round(new Traffic());
+    assertEquals(Groups.NONE, groups);
+  }
+
+  @Test
+  void aPlacementOfManySettingsTakesOverAtOnceAndLeavesNoneBehind() {
+    Groups before = Groups.NONE;
+    for (int predicates : new int[] {2000, 1500, 1, 0}) {
+      Map<Term, Long> many = new HashMap<>();
+      IntStream.range(0, predicates)
+          .forEach(
+              _ -> many.put(Term.iri("urn:" + new UUID(random.nextLong(), random.nextLong())), 1L));
+      Groups next =
+          predicates == 0
+              ? Groups.NONE
+              : new Groups(List.of(new Group(new Scope(0, many), GATEWAYS, List.of(), 1)), "why");
+      for (Change change : GroupSettings.write(next, catalog.settings(), catalog.version())) {
+        catalog = catalog.apply(change);
+        assertTrue(List.of(before, next).contains(GroupSettings.read(catalog.settings())));
+      }
+      assertEquals(next, GroupSettings.read(catalog.settings()));
+      assertEquals(Math.min(predicates, 2), Math.min(catalog.settings().size(), 2));
+      before = next;
+    }
+  }
+
+  @Test
+  void aGatewayHoldsNothingOfAStoreThatMayNoLongerBeCopied() {
+    rounds(2, 1, 9);
+    GroupSettings.write(groups, catalog.settings(), 1)
+        .forEach(change -> catalog = catalog.apply(change));
+
+    assertEquals(groups.of("g1").scope(), assigned(new CopySettings(limit, Set.of())));
+    assertEquals(Scope.NOTHING, assigned(new CopySettings(limit, Set.of("a"))));
+    assertEquals(Scope.NOTHING, assigned(CopySettings.NONE));
+  }
+
+  private Scope assigned(CopySettings settings) {
+    return new Membership("g1", GATEWAYS, settings).assign(catalog, new Sizes()).scope();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.hindsight.gateway.forward;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.ResultSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RowsTest {
+  private static final class Seen implements ResultSink {
+    final List<Object> all = new ArrayList<>();
+
+    @Override
+    public void plan(String id, PlanSource source) {
+      all.add(id + source);
+    }
+
+    @Override
+    public void rows(int[][] columns, int count, Terms terms) {
+      for (int row = 0; row < count; row++) {
+        int at = row;
+        all.add(
+            Stream.of(columns)
+                .map(column -> column[at] == Terms.UNBOUND ? "unbound" : terms.term(column[at]))
+                .toList());
+      }
+    }
+
+    @Override
+    public boolean reset() {
+      return false;
+    }
+  }
+
+  @Test
+  void anyBatchesArriveAsTheyWere() {
+    Random random = new Random(1);
+    for (int run = 0; run < 200; run++) {
+      RowWriter writer = new RowWriter(new Encoder());
+      Seen sent = new Seen();
+      sent.plan("p", PlanSource.LEARNED);
+      writer.plan("p", PlanSource.LEARNED);
+      int width = random.nextInt(4);
+      for (int batch = random.nextInt(4); batch > 0; batch--) {
+        TermTable terms = new TermTable();
+        int count = random.nextInt(1 << random.nextInt(12));
+        int kinds = 1 << random.nextInt(14);
+        int[][] columns = new int[width][count + 1];
+        for (int[] column : columns) {
+          for (int row = 0; row < count; row++) {
+            int kind = random.nextInt(kinds);
+            String text = "é".repeat(kind % 40) + Integer.toBinaryString(kind / 40);
+            column[row] =
+                kind % 9 == 1
+                    ? 0
+                    : terms.intern(kind % 3 == 0 ? Term.iri(text) : Term.string(text));
+          }
+        }
+        sent.rows(columns, count, terms);
+        writer.rows(columns, count, terms);
+      }
+      Seen received = new Seen();
+      RowReader.read(new Decoder(writer.after(new Encoder())), received);
+      assertEquals(sent.all, received.all);
+    }
+  }
+
+  @Test
+  void anAnswerThatPacksWellIsStillBoundedByItsFullSize() {
+    TermTable terms = new TermTable();
+    String start = "x".repeat(RowWriter.MAX_BYTES / 50);
+    int[] ids = IntStream.range(0, 60).map(at -> terms.intern(Term.string(start + at))).toArray();
+    assertThrows(
+        RowWriter.TooLong.class,
+        () -> new RowWriter(new Encoder()).rows(new int[][] {ids}, ids.length, terms));
+  }
+}
