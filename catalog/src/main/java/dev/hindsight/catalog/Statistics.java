@@ -11,36 +11,30 @@ import org.pcollections.PMap;
 
 /** The counts of every store and predicate, and the epoch that says when they moved by much. */
 final class Statistics {
-  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty(), 0);
+  static final Statistics EMPTY = new Statistics(0, HashTreePMap.empty(), Longs.ZEROS, 0);
 
   /** Without it, the first few triples of each new predicate would each start an epoch. */
   private static final long LEAST_DRIFT_TRIPLES = 64;
 
-  private static final Tally NOTHING = new Tally(Counts.NONE, 0);
-
   private record Key(int store, Term predicate) {}
 
-  private record Tally(Counts atEpoch, long triples) {
-    Tally(Counts counts) {
-      this(counts, counts.triples());
-    }
+  /** {@code slot} is where its running count is, so that most commits change no map. */
+  private record Tally(Counts atEpoch, int slot) {
 
     /** Six numbers, two reals, and a hash and a number for each heavy term. */
     long bytes() {
       return 64
           + 16L * (atEpoch.subjects().heaviest().size() + atEpoch.objects().heaviest().size());
     }
-
-    Counts now() {
-      return atEpoch.scaledTo(triples);
-    }
   }
 
   private final long epoch;
   private final PMap<Key, Tally> tallies;
+  private final Longs triples;
   private final long bytes;
 
-  private Statistics(long epoch, PMap<Key, Tally> tallies, long bytes) {
+  private Statistics(long epoch, PMap<Key, Tally> tallies, Longs triples, long bytes) {
+    this.triples = triples;
     this.bytes = bytes;
     this.epoch = epoch;
     this.tallies = tallies;
@@ -56,35 +50,51 @@ final class Statistics {
   }
 
   Counts counts(int store, Term predicate) {
-    return tallies.getOrDefault(new Key(store, predicate), NOTHING).now();
+    Tally tally = tally(new Key(store, predicate));
+    return tally.atEpoch.scaledTo(triples.get(tally.slot));
+  }
+
+  /** One that is not there yet has the next free slot. */
+  private Tally tally(Key key) {
+    Tally tally = tallies.get(key);
+    return tally == null ? new Tally(Counts.NONE, tallies.size()) : tally;
   }
 
   /** Whether no epoch between the two was started by this store's count of this predicate. */
   boolean agreesWith(Statistics other, int store, Term predicate) {
     Key key = new Key(store, predicate);
-    return tallies.getOrDefault(key, NOTHING).atEpoch
-        == other.tallies.getOrDefault(key, NOTHING).atEpoch;
+    return tally(key).atEpoch == other.tally(key).atEpoch;
   }
 
   Statistics after(CommitRecord.Effect effect) {
     Key key = new Key(effect.store(), effect.predicate());
-    Tally old = tallies.getOrDefault(key, NOTHING);
-    Tally moved = new Tally(old.atEpoch, Math.max(0, old.triples + effect.tripleChange()));
+    Tally old = tally(key);
+    long before = triples.get(old.slot);
+    long now = Math.max(0, before + effect.tripleChange());
     Counts loaded = effect.loaded();
     if (loaded != null) {
-      return with(epoch + 1, key, new Tally(moved.now().plus(loaded)));
+      Counts sum = old.atEpoch.scaledTo(now).plus(loaded);
+      return with(epoch + 1, key, sum, sum.triples());
     }
     long base = old.atEpoch.triples();
-    if (Math.abs(moved.triples - base) > Math.max(LEAST_DRIFT_TRIPLES, base / 4)) {
-      return with(epoch + 1, key, new Tally(moved.now()));
+    if (Math.abs(now - base) > Math.max(LEAST_DRIFT_TRIPLES, base / 4)) {
+      return with(epoch + 1, key, old.atEpoch.scaledTo(now), now);
     }
-    return moved.triples == old.triples ? this : with(epoch, key, moved);
+    if (now == before) {
+      return this;
+    }
+    return old.slot < tallies.size()
+        ? new Statistics(epoch, tallies, triples.with(old.slot, now), bytes)
+        : with(epoch, key, old.atEpoch, now);
   }
 
-  private Statistics with(long newEpoch, Key key, Tally tally) {
-    Tally old = tallies.get(key);
-    long growth = tally.bytes() + (old == null ? Catalog.bytes(key.predicate) : -old.bytes());
-    return new Statistics(newEpoch, tallies.plus(key, tally), bytes + growth);
+  private Statistics with(long newEpoch, Key key, Counts atEpoch, long now) {
+    Tally old = tally(key);
+    Tally tally = new Tally(atEpoch, old.slot);
+    long growth =
+        tally.bytes() + (old.slot < tallies.size() ? -old.bytes() : Catalog.bytes(key.predicate));
+    return new Statistics(
+        newEpoch, tallies.plus(key, tally), triples.with(tally.slot, now), bytes + growth);
   }
 
   void encode(Encoder out) {
@@ -95,19 +105,20 @@ final class Statistics {
     sorted.forEach(
         (key, tally) -> {
           tally.atEpoch.encode(out.number(key.store).term(key.predicate));
-          out.number(tally.triples);
+          out.number(triples.get(tally.slot));
         });
   }
 
   static Statistics decode(Decoder in) {
     long epoch = in.number();
-    Statistics statistics = new Statistics(epoch, HashTreePMap.empty(), 0);
+    Statistics statistics = new Statistics(epoch, HashTreePMap.empty(), Longs.ZEROS, 0);
     for (int left = in.count(); left > 0; left--) {
       statistics =
           statistics.with(
               epoch,
               new Key(in.below(Store.MAX_STORES), in.term()),
-              new Tally(Counts.decode(in), in.number()));
+              Counts.decode(in),
+              in.number());
     }
     return statistics;
   }

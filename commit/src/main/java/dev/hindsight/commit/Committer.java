@@ -56,6 +56,7 @@ public final class Committer {
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
   private final Laggards laggards = new Laggards();
+  private final Patience patience;
   private final Admission admission = new Admission();
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile long refreshedMillis;
@@ -71,12 +72,17 @@ public final class Committer {
     this.ledger = ledger;
     this.timers = timers;
     this.origin = origin;
+    patience = new Patience(ledger.isRelayed(), timers.nowMillis());
     refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;
   }
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run);
+    boolean patient = patience.enter(timers.nowMillis());
+    CompletableFuture<Long> result =
+        start(new Attempt(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient));
+    result.whenComplete((_, _) -> patience.leave(timers.nowMillis()));
+    return result;
   }
 
   /**
@@ -92,9 +98,17 @@ public final class Committer {
       long patienceMillis,
       long answerMillis,
       Executor splitter) {
-    Attempt attempt =
+    return start(
         new Attempt(
-            write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis), splitter);
+            write,
+            addition,
+            patienceMillis,
+            Math.max(ANSWER_MILLIS, answerMillis),
+            splitter,
+            false));
+  }
+
+  private CompletableFuture<Long> start(Attempt attempt) {
     long now = timers.nowMillis();
     Catalog known = ledger.latest();
     if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
@@ -104,7 +118,7 @@ public final class Committer {
     if (now - refreshedMillis >= REFRESH_MILLIS && refreshing.compareAndSet(false, true)) {
       snapshot().whenComplete((_, _) -> refreshing.set(false));
     }
-    splitter.execute(() -> attempt.begin(known, false));
+    attempt.splitter.execute(() -> attempt.begin(known, false));
     return attempt.result;
   }
 
@@ -140,18 +154,18 @@ public final class Committer {
   /** The gateway of the first try may have died before it could confirm it. */
   private CompletableFuture<Long> confirm(Outcome.Duplicate first) {
     int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
-    return confirm(first.version(), shards, null, ANSWER_MILLIS);
+    return confirm(first.version(), shards, null, ANSWER_MILLIS, false);
   }
 
   private CompletableFuture<Long> confirm(
-      long version, int[] shards, @Nullable Layout layout, long answerMillis) {
+      long version, int[] shards, @Nullable Layout layout, long answerMillis, boolean patient) {
     // A voter waits only some seconds for a commit, and may take longer to apply a load.
     long patienceMillis =
         answerMillis > ANSWER_MILLIS
             ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
             : PATIENCE_MILLIS;
     Majorities.Limits limits =
-        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS);
+        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
     return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(layout);
   }
 
@@ -180,6 +194,7 @@ public final class Committer {
     private final long deadlineMillis;
     private final long answerMillis;
     private final long patienceMillis;
+    private final boolean patient;
     private long lastOfferMillis;
     private boolean admitted;
     private int rounds;
@@ -189,7 +204,9 @@ public final class Committer {
         Consumer<SplitWrite> addition,
         long patienceMillis,
         long answerMillis,
-        Executor splitter) {
+        Executor splitter,
+        boolean patient) {
+      this.patient = patient;
       this.answerMillis = answerMillis;
       this.write = write;
       this.splitter = splitter;
@@ -199,6 +216,13 @@ public final class Committer {
       deadlineMillis = now + patienceMillis;
       // An offer needs time for its answer, so a small write gets no second one.
       lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
+    }
+
+    /**
+     * The longer an update takes from its reads to its commit, the more often it must run again.
+     */
+    private boolean isPatientBeforeCommit() {
+      return patient && write.reads() == null;
     }
 
     /** Repeats a step later, if the ledger certainly did not take it and there is time. */
@@ -242,7 +266,7 @@ public final class Committer {
                 laggards,
                 split,
                 id,
-                new Majorities.Limits(deadlineMillis, answerMillis));
+                new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
         admit(catalog.layout(), staging.stores());
       } catch (RuntimeException failure) {
         if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
@@ -293,8 +317,9 @@ public final class Committer {
     }
 
     private void submit(Round round) {
-      ledger
-          .submit(round.command)
+      (isPatientBeforeCommit()
+              ? ledger.submitPatiently(round.command)
+              : ledger.submit(round.command))
           .whenComplete(
               (outcome, failure) -> {
                 if (failure == null) {
@@ -340,7 +365,11 @@ public final class Committer {
           } finally {
             endWith(
                 confirm(
-                    commit.version(), round.command.record().shards(), round.layout, answerMillis));
+                    commit.version(),
+                    round.command.record().shards(),
+                    round.layout,
+                    answerMillis,
+                    patient));
           }
         }
         case Outcome.Duplicate first -> {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * ledger.
  */
 final class Confirmation {
-  /** A replica may hold its answer back for a sync that is about to happen anyway. */
-  private static final long EXTRA_PATIENCE_MILLIS = 75;
+  /** A voter may first have to fetch earlier commits, as a spare would. */
+  private static final long EXTRA_PATIENCE_MILLIS = 50;
 
   private static final long RETRY_MILLIS = 100;
 
@@ -77,7 +77,10 @@ final class Confirmation {
       Shard shard = layout.shard(id);
       votes.add(
           new Vote(
-              shard, laggards.order(shard), shard.majority(), new ReplicaRequest.Confirm(version)));
+              shard,
+              laggards.order(shard),
+              shard.majority(),
+              new ReplicaRequest.Confirm(version, limits.patient())));
     }
     new Majorities(network, timers, layout, votes, limits)
         .start(laggards.patienceMillis() + EXTRA_PATIENCE_MILLIS)

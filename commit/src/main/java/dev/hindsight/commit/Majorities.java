@@ -60,8 +60,9 @@ final class Majorities {
   /**
    * @param deadlineMillis after it, a voter that has failed is not asked again
    * @param answerMillis how long a voter that is alive may take
+   * @param patient whether a voter may wait for other writes to share its sync
    */
-  record Limits(long deadlineMillis, long answerMillis) {}
+  record Limits(long deadlineMillis, long answerMillis, boolean patient) {}
 
   private final Network network;
   private final Timers timers;
@@ -82,14 +83,17 @@ final class Majorities {
   }
 
   /** Completes once a majority of every shard has answered, or fails once one cannot. */
-  CompletableFuture<List<Holder>> start(long patienceMillis) {
+  CompletableFuture<List<Holder>> start(long spareMillis) {
     if (votes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     for (Vote vote : votes) {
       voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
     }
-    Runnable cancel = timers.after(patienceMillis, () -> votes.forEach(this::askSpares));
+    Runnable cancel =
+        timers.after(
+            spareMillis + (limits.patient ? ReplicaRequest.PATIENCE_MILLIS : 0),
+            () -> votes.forEach(this::askSpares));
     reached.whenComplete((_, _) -> cancel.run());
     return reached;
   }

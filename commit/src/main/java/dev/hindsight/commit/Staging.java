@@ -49,7 +49,7 @@ final class Staging {
               laggards.order(shard),
               // Every voter should have prepared a load before it commits.
               part.batch().hasFiles() ? shard.voters().size() : shard.majority(),
-              new ReplicaRequest.Stage(id, part.batch(), part.buildsOn())));
+              new ReplicaRequest.Stage(id, part.batch(), part.buildsOn(), limits.patient())));
     }
     majorities = new Majorities(network, timers, write.layout(), votes, limits);
   }

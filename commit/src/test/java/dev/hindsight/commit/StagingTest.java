@@ -48,7 +48,7 @@ class StagingTest {
             new Laggards(),
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
-            new Majorities.Limits(0, answerMillis))
+            new Majorities.Limits(0, answerMillis, false))
         .start();
 
     assertEquals(List.of(answerMillis), network.timeoutsMillis());

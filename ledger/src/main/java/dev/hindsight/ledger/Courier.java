@@ -30,6 +30,7 @@ final class Courier {
   private static final int MAX_OPEN_BUNCHES = 4;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
+  private static final long PATIENT_GAP_MICROS = 8_000;
   private static final long TICK_MILLIS = 50;
   private static final int OVERDUE_TICKS = 3;
   private static final int LOST_TICKS = 20;
@@ -42,12 +43,14 @@ final class Courier {
 
   private static final class Parcel extends CompletableFuture<Outcome> {
     final byte[] command;
+    final boolean patient;
     final long lastTick;
     final List<Route> openAt = new ArrayList<>(1);
     boolean queued;
     boolean unanswered;
 
-    Parcel(byte[] command, long lastTick) {
+    Parcel(byte[] command, boolean patient, long lastTick) {
+      this.patient = patient;
       this.command = command;
       this.lastTick = lastTick;
     }
@@ -108,7 +111,7 @@ final class Courier {
             relays::mayBeBypassed,
             asked -> call(asked, Request.SUBMIT.begin()),
             this::found);
-    sentMicros = home.nowMicros() - gapMicros;
+    sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
   }
 
   static boolean hasExpired(Outcome outcome) {
@@ -116,14 +119,14 @@ final class Courier {
   }
 
   /** Takes an encoded command. It fails as {@link LedgerClient#submit} does. */
-  CompletableFuture<Outcome> send(byte[] command) {
+  CompletableFuture<Outcome> send(byte[] command, boolean patient) {
     if (commands >= MAX_COMMANDS || bytes >= MAX_BYTES) {
       return CompletableFuture.failedFuture(
           new HindsightException(
               ErrorCode.OVERLOADED,
               network.self() + " has too many writes waiting for the ledger"));
     }
-    Parcel parcel = new Parcel(command, ticks + limitMillis / TICK_MILLIS);
+    Parcel parcel = new Parcel(command, patient, ticks + limitMillis / TICK_MILLIS);
     commands++;
     bytes += command.length;
     byAge.add(parcel);
@@ -155,7 +158,8 @@ final class Courier {
       return;
     }
     departing = true;
-    home.after(Math.max(0, sentMicros + gapMicros - home.nowMicros()), this::depart);
+    long gap = queue.element().patient ? Math.max(gapMicros, PATIENT_GAP_MICROS) : gapMicros;
+    home.after(Math.max(0, sentMicros + gap - home.nowMicros()), this::depart);
   }
 
   private void depart() {
@@ -166,7 +170,11 @@ final class Courier {
             >= MAX_OPEN_BUNCHES) {
       return;
     }
-    Encoder request = Request.SUBMIT.begin();
+    Encoder request =
+        (queue.stream().allMatch(parcel -> parcel.patient)
+                ? Request.SUBMIT_PATIENTLY
+                : Request.SUBMIT)
+            .begin();
     List<Parcel> parcels = new ArrayList<>();
     while (!queue.isEmpty()
         && (parcels.isEmpty()

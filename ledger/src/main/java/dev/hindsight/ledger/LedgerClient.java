@@ -47,6 +47,11 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Outcome> submit(Command command);
 
+  /** Like {@link #submit}, for a command that may wait some milliseconds to share a Raft entry. */
+  default CompletableFuture<Outcome> submitPatiently(Command command) {
+    return submit(command);
+  }
+
   /**
    * A shard's commits after a version. If there are none and the layout's epoch is at most {@code
    * knownEpoch}, it may wait up to {@code waitMillis} for either to change.

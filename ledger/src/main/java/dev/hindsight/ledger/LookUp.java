@@ -56,7 +56,7 @@ sealed interface LookUp {
   /** For how long silence is expected. */
   long slackMillis();
 
-  default <T> CompletableFuture<T> askMembers(Members members, Function<Decoder, T> reader) {
+  private <T> CompletableFuture<T> askMembers(Members members, Function<Decoder, T> reader) {
     return new Delivery<>(
             members, toBytes(), slackMillis() + MEMBER_PATIENCE_MILLIS, limitMillis(), reader)
         .run();

@@ -150,7 +150,7 @@ final class Member implements AutoCloseable {
         reads.learn(News.decode(in));
         yield CompletableFuture.completedFuture(new byte[0]);
       }
-      case SUBMIT -> submit(in, request);
+      case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == Request.SUBMIT_PATIENTLY);
       case PULSE -> CompletableFuture.completedFuture(pulse.vitals().toBytes());
       default -> receiver.handle(kind, in);
     };
@@ -172,7 +172,7 @@ final class Member implements AutoCloseable {
     return answering(isReady());
   }
 
-  private CompletableFuture<byte[]> submit(Decoder in, byte[] request) {
+  private CompletableFuture<byte[]> submit(Decoder in, byte[] request, boolean patient) {
     if (!raft.getInfo().isLeaderReady() || hasFailed() || pulse.isHandingOver()) {
       throw notReady(trusted ? "does not lead the ledger" : "is " + state());
     }
@@ -186,7 +186,8 @@ final class Member implements AutoCloseable {
     }
     return commands.isEmpty()
         ? CompletableFuture.completedFuture(new byte[0])
-        : proposer.propose(Arrays.copyOfRange(request, 1, request.length), commands.size());
+        : proposer.propose(
+            Arrays.copyOfRange(request, 1, request.length), commands.size(), patient);
   }
 
   private static boolean isBarrier(List<Command> commands) {
@@ -322,7 +323,7 @@ final class Member implements AutoCloseable {
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {
       tickedNanos = nowNanos;
-      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes(), 1);
+      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes(), 1, true);
     }
   }
 

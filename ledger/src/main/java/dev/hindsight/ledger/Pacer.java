@@ -8,17 +8,39 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Pacer {
   private static final long LEAST_PACE_NANOS = 500_000;
 
-  /** All readers of one member or relay then make about 6,700 rounds a second. */
-  private static final long PACE_NANOS_PER_READER = 150_000;
+  /**
+   * A round's packets cost a small machine as much as a light query, and a query can spare this.
+   */
+  private static final long BUSY_PACE_NANOS = 4_000_000;
 
-  /** Relays are never idle, so members bear this for good: 2,000 rounds a second from all. */
-  private static final long PACE_NANOS_PER_RELAY = 500_000;
+  /** The pace rises to that with the first so many readers. */
+  private static final long MANY_READERS = 12;
+
+  /** All readers of one member or relay then make 5,000 rounds a second at most. */
+  private static final long PACE_NANOS_PER_READER = 200_000;
+
+  /** Relays are never idle, and every query waits for their pace as well as its gateway's. */
+  private static final long RELAY_PACE_NANOS = 3_000_000;
 
   private static final long CENSUS_NANOS = 1_000_000_000;
 
+  private final long nanosPerRelay;
   private final Set<Long> readers = new HashSet<>();
   private long censusBeganNanos = System.nanoTime();
   private int readersAtCensus;
+
+  private Pacer(long nanosPerRelay) {
+    this.nanosPerRelay = nanosPerRelay;
+  }
+
+  /** All relays together make 2,000 rounds a second at most. */
+  static Pacer ofMember() {
+    return new Pacer(500_000);
+  }
+
+  static Pacer ofRelay() {
+    return new Pacer(PACE_NANOS_PER_READER);
+  }
 
   static long newReaderId(boolean relay) {
     long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -37,7 +59,13 @@ final class Pacer {
       censusBeganNanos = nowNanos;
     }
     readers.add(reader);
-    long eachNanos = isRelay(reader) ? PACE_NANOS_PER_RELAY : PACE_NANOS_PER_READER;
-    return Math.max(LEAST_PACE_NANOS, eachNanos * Math.max(readersAtCensus, readers.size()));
+    long count = Math.max(readersAtCensus, readers.size());
+    if (isRelay(reader)) {
+      return Math.max(RELAY_PACE_NANOS, nanosPerRelay * count);
+    }
+    long rising =
+        Math.clamp(
+            BUSY_PACE_NANOS * (count - 1) / (MANY_READERS - 1), LEAST_PACE_NANOS, BUSY_PACE_NANOS);
+    return Math.max(rising, PACE_NANOS_PER_READER * count);
   }
 }

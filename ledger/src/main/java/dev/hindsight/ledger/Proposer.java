@@ -12,6 +12,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -41,6 +43,9 @@ final class Proposer implements AutoCloseable {
 
   private static final long MAX_PACE_NANOS = 8_000_000;
 
+  /** While only patient commands wait, entries are this far apart. */
+  private static final long PATIENT_PACE_NANOS = 25_000_000;
+
   /** So many commands pay for an entry, so the next waits no longer than they take to come. */
   private static final int ENOUGH_COMMANDS = 32;
 
@@ -56,6 +61,10 @@ final class Proposer implements AutoCloseable {
   private record Waiting(byte[] commands, int count, CompletableFuture<byte[]> receipts) {}
 
   private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BUNCHES);
+
+  /** Has a permit if a command that should not wait has come since the last entry began. */
+  private final Semaphore haste = new Semaphore(0);
+
   private final AtomicLong queuedBytes = new AtomicLong();
   private final ClientId clientId = ClientId.randomId();
   private final UsualTime roundTrip = new UsualTime(0);
@@ -77,13 +86,15 @@ final class Proposer implements AutoCloseable {
   /**
    * Takes encoded commands, which go into one entry, and gives an encoded {@link Receipt} for each.
    */
-  CompletableFuture<byte[]> propose(byte[] commands, int count) {
+  CompletableFuture<byte[]> propose(byte[] commands, int count, boolean patient) {
     Waiting waiting = new Waiting(commands, count, new CompletableFuture<>());
     if (queuedBytes.addAndGet(commands.length) > MAX_QUEUED_BYTES || !queue.offer(waiting)) {
       queuedBytes.addAndGet(-commands.length);
       waiting.receipts.completeExceptionally(
           new HindsightException(
               ErrorCode.OVERLOADED, "too many writes are waiting for the ledger"));
+    } else if (!patient || queuedBytes.get() >= BATCH_BYTES) {
+      haste.release();
     }
     return waiting.receipts;
   }
@@ -94,6 +105,7 @@ final class Proposer implements AutoCloseable {
       List<Waiting> batch = new ArrayList<>();
       try {
         batch.add(queue.take());
+        awaitOthers(lastBeganNanos);
         long beganNanos = System.nanoTime();
         int bytes = batch.getFirst().commands.length;
         for (Waiting next;
@@ -117,6 +129,14 @@ final class Proposer implements AutoCloseable {
         waiting ->
             waiting.receipts.completeExceptionally(
                 new HindsightException(ErrorCode.NOT_READY, members.self() + " is stopping")));
+  }
+
+  private void awaitOthers(long lastBeganNanos) throws InterruptedException {
+    if (queuedBytes.get() < BATCH_BYTES) {
+      haste.tryAcquire(
+          lastBeganNanos + PATIENT_PACE_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+    haste.drainPermits();
   }
 
   /** The time from one entry to the next, if the last gathered so many commands in so long. */

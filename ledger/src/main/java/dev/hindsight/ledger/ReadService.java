@@ -37,10 +37,10 @@ final class ReadService {
   private final Machine machine;
   private final Feed feed;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
-  private final Pacer directPacer = new Pacer();
+  private final Pacer directPacer = Pacer.ofMember();
 
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
-  private final Pacer relayPacer = new Pacer();
+  private final Pacer relayPacer = Pacer.ofMember();
 
   ReadService(Machine machine) {
     this.machine = machine;

@@ -19,26 +19,26 @@ import java.util.function.Function;
 public final class Relay {
   private final CatalogCopy copy = new CatalogCopy();
   private final RecentLinks links = new RecentLinks();
-  private final Pacer pacer = new Pacer();
+  private final Pacer pacer = Pacer.ofRelay();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
   private final Members quickestFirst;
+  private final Relays above;
   private final Snapshots snapshots;
 
-  private Relay(Network network, Members readers) {
+  private Relay(Network network, Members readers, Relays above) {
+    this.above = above;
     quickestFirst = new Members(network, readers.names());
-    snapshots = new Snapshots(readers, copy, Relays.none(network), Pacer.newReaderId(true));
+    snapshots = new Snapshots(readers, copy, above, Pacer.newReaderId(true));
     copy.listen(links);
   }
 
-  /**
-   * Serves until the network is closed. It sends nothing until it is asked.
-   *
-   * @param relayCount how many relays share the leader's time
-   */
-  public static void start(Network network, List<String> members, int relayCount) {
+  /** Serves until the network is closed. It sends nothing until it is asked. */
+  public static void start(Network network, List<String> members, RelayTree tree) {
     Members readers = new Members(network, members);
-    network.serve(Service.RELAY, new Relay(network, readers)::handle);
-    network.serve(Service.RELAYED_COMMAND, new RelayedCommands(network, readers, relayCount));
+    Relays above = new Relays(network, new Home.Loop(Timers.current()), tree.above(network.self()));
+    network.serve(Service.RELAY, new Relay(network, readers, above)::handle);
+    network.serve(
+        Service.RELAYED_COMMAND, new RelayedCommands(network, readers, above, tree.upper().size()));
   }
 
   private CompletableFuture<byte[]> handle(byte[] request) {
@@ -103,7 +103,7 @@ public final class Relay {
       return open;
     }
     lookUp
-        .askMembers(quickestFirst, reader)
+        .ask(above, quickestFirst, reader)
         .whenComplete(
             (reply, failure) -> {
               passedOn.remove(lookUp);

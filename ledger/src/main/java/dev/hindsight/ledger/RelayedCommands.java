@@ -19,38 +19,47 @@ final class RelayedCommands implements Network.Handler {
   /** Shorter than its clients' limit, so that they hear whether a command may have been taken. */
   static final long LIMIT_MILLIS = 3_000;
 
+  /** The same for a relay that goes through others, so it lies between the two. */
+  private static final long LOWER_LIMIT_MILLIS = 4_500;
+
   private final String self;
   private final Couriers couriers;
 
-  RelayedCommands(Network network, Members readers, int relayCount) {
+  /**
+   * @param upperCount how many relays share the leader's time
+   */
+  RelayedCommands(Network network, Members readers, Relays above, int upperCount) {
     self = network.self();
     couriers =
         new Couriers(
             network,
             readers,
-            Relays.none(network),
-            GAP_MICROS_PER_RELAY * relayCount,
-            LIMIT_MILLIS);
+            above,
+            GAP_MICROS_PER_RELAY * upperCount,
+            above.used().isEmpty() ? LIMIT_MILLIS : LOWER_LIMIT_MILLIS);
   }
 
   /** Takes and answers a {@link Request#SUBMIT} as the leader does, but names no log entry. */
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    if (Request.of(in) != Request.SUBMIT) {
+    Request kind = Request.of(in);
+    if (kind != Request.SUBMIT && kind != Request.SUBMIT_PATIENTLY) {
       throw Decoder.malformed("a relay passes on only commands");
     }
     List<Command> commands = Codec.commands(in);
-    return couriers.with(courier -> passOn(self, courier, commands));
+    return couriers.with(
+        courier -> passOn(self, courier, commands, kind == Request.SUBMIT_PATIENTLY));
   }
 
-  static CompletableFuture<byte[]> passOn(String self, Courier courier, List<Command> commands) {
+  static CompletableFuture<byte[]> passOn(
+      String self, Courier courier, List<Command> commands, boolean patient) {
     if (courier.isLost()) {
       throw new HindsightException(ErrorCode.NOT_READY, self + " finds no leader of the ledger");
     }
     List<CompletableFuture<Outcome>> sent =
         commands.stream()
-            .map(command -> courier.send(Codec.command(new Encoder(), command).toBytes()))
+            .map(command -> courier.send(Codec.command(new Encoder(), command).toBytes(), patient))
             .toList();
     return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
         .handle(

@@ -60,10 +60,6 @@ final class Relays {
     silentTicksLeft = SILENT_TICKS_PER_RELAY_AT_START * count;
   }
 
-  static Relays none(Network network) {
-    return new Relays(network, new Home.Loop(Timers.current()), List.of());
-  }
-
   List<String> used() {
     return used;
   }

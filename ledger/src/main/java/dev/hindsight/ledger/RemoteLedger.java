@@ -46,6 +46,15 @@ final class RemoteLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
+    return submit(command, false);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submitPatiently(Command command) {
+    return submit(command, true);
+  }
+
+  private CompletableFuture<Outcome> submit(Command command, boolean patient) {
     byte[] encoded = Codec.command(new Encoder(), command).toBytes();
     if (encoded.length >= MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
@@ -59,7 +68,7 @@ final class RemoteLedger implements LedgerClient {
       return stopping();
     }
     return couriers
-        .with(courier -> courier.send(encoded))
+        .with(courier -> courier.send(encoded, patient))
         .thenApply(
             outcome -> {
               if (command instanceof Command.Abort && Courier.hasExpired(outcome)) {

@@ -29,7 +29,9 @@ enum Request {
   /** The leader's word to stand for election at once. */
   RAFT_STAND,
   /** Gives {@link Vitals}. */
-  PULSE;
+  PULSE,
+  /** As {@link #SUBMIT}, for commands that may wait for others. */
+  SUBMIT_PATIENTLY;
 
   private static final Request[] ALL = values();
 

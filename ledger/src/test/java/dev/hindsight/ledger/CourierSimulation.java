@@ -120,7 +120,7 @@ final class CourierSimulation {
     List<Command> commands = Codec.commands(new Decoder(request, 1, request.length - 1));
     Courier relay = relays.get(node);
     if (relay != null) {
-      return RelayedCommands.passOn(node, relay, commands);
+      return RelayedCommands.passOn(node, relay, commands, false);
     }
     if (!leaders.contains(node)) {
       throw new HindsightException(ErrorCode.NOT_READY, node + " does not lead");

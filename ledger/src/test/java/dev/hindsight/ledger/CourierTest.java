@@ -37,7 +37,7 @@ final class CourierTest {
           CompletableFuture<Outcome> outcome =
               gateways
                   .get(sent.size() % gateways.size())
-                  .send(CourierSimulation.command(sent.size()));
+                  .send(CourierSimulation.command(sent.size()), false);
           outcome.thenRun(
               () -> slowestMillis = Math.max(slowestMillis, world.nowMillis() - beganMillis));
           sent.add(outcome);

@@ -249,7 +249,7 @@ class LedgerFaultsTest {
   @Test
   void aReaderThatHasSeenMoreDoesNotBelieveALedgerThatLostEverything() throws IOException {
     ledger = new TestLedger(root, 3);
-    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
+    Relay.start(ledger.networks.start("relay"), ledger.names, new RelayTree(List.of("relay")));
     LedgerClient relayed =
         LedgerClient.connect(ledger.networks.start("g"), ledger.names, List.of("relay"));
     ledger.write(3);
@@ -262,7 +262,7 @@ class LedgerFaultsTest {
       ledger.start(name);
     }
     ledger.awaitReady();
-    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
+    Relay.start(ledger.networks.start("relay"), ledger.names, new RelayTree(List.of("relay")));
 
     for (LedgerClient reader : List.of(ledger.client, relayed)) {
       assertEquals(

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class LedgerLoad {
   private static final List<String> NAMES =
       IntStream.range(0, Integer.getInteger("members", 3)).mapToObj(i -> "l" + i).toList();
+  private static final int CARRIED_BYTES = 300;
   private static final long FAULT_MILLIS = Long.getLong("faultMillis", 2_500);
   private static final List<String> RELAYS =
       IntStream.range(0, Integer.getInteger("relays", 0)).mapToObj(i -> "r" + i).toList();
@@ -76,7 +77,7 @@ final class LedgerLoad {
         NettyNetwork network = load.network(name, credentials(name));
         network.listen(load.address(name));
         if (RELAYS.contains(name)) {
-          Relay.start(network, NAMES, RELAYS.size());
+          Relay.start(network, NAMES, new RelayTree(RELAYS));
         } else {
           LedgerServer.start(
               Path.of(arguments[0], name), NAMES, network, Writes.LAYOUT, Writes.EMPTY_REPLICAS);
@@ -103,7 +104,7 @@ final class LedgerLoad {
   }
 
   private static List<String> relaysOf(int client) {
-    List<String> relays = new ArrayList<>(RELAYS);
+    List<String> relays = new ArrayList<>(new RelayTree(RELAYS).lower());
     Collections.rotate(relays, client);
     return relays;
   }
@@ -171,7 +172,10 @@ final class LedgerLoad {
     fresh.set(writer.latest().version());
     List<Command.Holder> holders = Writes.incarnateAll(command -> writer.submit(command).join(), 0);
     repeat(
-        1, _ -> holders.forEach(holder -> writer.submit(new Command.Applied(holder, fresh.get()))));
+        1,
+        _ ->
+            holders.forEach(
+                holder -> writer.submitPatiently(new Command.Applied(holder, fresh.get()))));
     Members members = new Members(own, NAMES);
     long termBefore = term(members);
     AtomicInteger turn = new AtomicInteger();
@@ -241,7 +245,7 @@ final class LedgerLoad {
           int number = turn.incrementAndGet();
           LedgerClient replica = replicas.get(number % replicas.size());
           long waitMillis = ThreadLocalRandom.current().nextInt(4) == 0 ? 0 : 100;
-          replica.submit(new Command.Applied(holders.getFirst(), fresh.get()));
+          replica.submitPatiently(new Command.Applied(holders.getFirst(), fresh.get()));
           replica.commits(0, Math.max(0, fresh.get() - 1), Long.MAX_VALUE, waitMillis);
         });
   }
@@ -302,7 +306,7 @@ final class LedgerLoad {
     CommitRecord record =
         Writes.insert(fresh.get(), "s" + dueNanos, "p" + Math.floorMod(dueNanos, 17), "o");
     client
-        .submit(Writes.commit(record, holders))
+        .submitPatiently(Writes.commit(record.carrying(new byte[CARRIED_BYTES]), holders))
         .whenComplete(
             (outcome, _) -> {
               if (outcome instanceof Outcome.Committed committed) {

@@ -70,7 +70,10 @@ final class ManyRelaysTest {
   }
 
   private void startRelay(String name) {
-    Relay.start(new Watched(ledger.networks.start(name), fromRelays), ledger.names, 1);
+    Relay.start(
+        new Watched(ledger.networks.start(name), fromRelays),
+        ledger.names,
+        new RelayTree(List.of(name)));
   }
 
   private LedgerClient node(List<String> relays) {
@@ -188,5 +191,22 @@ final class ManyRelaysTest {
 
     waiting.forEach(layout -> assertEquals(epoch + 1, Fiber.await(layout).epoch()));
     assertTrue(Collections.frequency(fromRelays, Request.LAYOUT) <= ledger.names.size());
+  }
+
+  @Test
+  void onlyTheUpperTierOfManyRelaysTalksToMembers() {
+    RelayTree tree = new RelayTree(RELAYS);
+    String lower = tree.lower().getFirst();
+    Relay.start(new Watched(ledger.networks.start(lower), fromNode), ledger.names, tree);
+    // Its first choice is down.
+    Relay.start(ledger.networks.start(tree.above(lower).get(1)), ledger.names, tree);
+    LedgerClient node = node(tree.lower());
+
+    long version = commit(node, incarnate(node));
+    ledger.write(1);
+    assertEquals(version + 1, Fiber.await(node.snapshot()).version());
+    assertEquals(Writes.LAYOUT.epoch(), Fiber.await(node.layout(-1, 0)).epoch());
+    TestLedger.await(() -> commitsAfter(node, 0, 0).lastCommit() == version);
+    assertEquals(List.of(), List.copyOf(fromNode));
   }
 }

@@ -31,7 +31,8 @@ final class RelayTest {
   @Test
   void snapshotsStayFreshAsRelaysStopAndStartAgain(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      RELAYS.forEach(name -> Relay.start(ledger.networks.start(name), ledger.names, 2));
+      RELAYS.forEach(
+          name -> Relay.start(ledger.networks.start(name), ledger.names, new RelayTree(RELAYS)));
       LedgerClient reader = LedgerClient.connect(ledger.networks.start("g"), ledger.names, RELAYS);
       assertFresh(ledger, reader);
       for (String name : RELAYS) {
@@ -44,12 +45,12 @@ final class RelayTest {
   @Test
   void aRelayThatLacksTheReadersHistorySendsAWholeCatalog(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
       LedgerClient reader =
           LedgerClient.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
       Fiber.await(reader.snapshot());
       ledger.write(5);
-      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
       assertFresh(ledger, reader);
     }
   }
@@ -61,7 +62,7 @@ final class RelayTest {
   @Test
   void aRelayPassesCommandsOn(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
       LedgerClient writer =
           LedgerClient.connect(ledger.networks.start("g"), List.of("gone"), RELAYS);
 
@@ -75,7 +76,12 @@ final class RelayTest {
   void aCommandWhoseAnswerARelayLosesRunsOnce(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Network network = ledger.networks.start("r0");
-      RelayedCommands relay = new RelayedCommands(network, new Members(network, ledger.names), 2);
+      RelayedCommands relay =
+          new RelayedCommands(
+              network,
+              new Members(network, ledger.names),
+              new Relays(network, new Home.Loop(Timers.current()), List.of()),
+              2);
       CompletableFuture<byte[]> passedOn = new CompletableFuture<>();
       network.serve(
           Service.RELAYED_COMMAND,
@@ -132,7 +138,7 @@ final class RelayTest {
   @Test
   void aRelayGivesExactlyTheChangesUpToItsSnapshot(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
       Relays relays = relays(ledger.networks.start("g"));
       long first = news(relays, 0).known();
       ledger.write(3);
@@ -146,7 +152,7 @@ final class RelayTest {
   @Test
   void aVersionThatOnlyOneMemberToldOfIsNotReturned(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
-      Relay.start(ledger.networks.start("r0"), ledger.names, 2);
+      Relay.start(ledger.networks.start("r0"), ledger.names, new RelayTree(RELAYS));
       Catalog known = ledger.read();
       CatalogCopy copy = new CatalogCopy();
       copy.jumpTo(known.apply(new Change.Setting("key", "set")));

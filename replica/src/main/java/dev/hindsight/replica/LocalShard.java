@@ -118,7 +118,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   @Override
   public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
     if (!batch.hasFiles()) {
-      return logStaged(id, batch);
+      return log.append(new LogEntry.Staged(id, batch));
     }
     pin(id, batch);
     return Blocking.run(threads, () -> prepare(batch, nodes))
@@ -137,8 +137,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private CompletableFuture<Void> logStaged(WriteId id, Batch batch) {
-    log.append(new LogEntry.Staged(id, batch));
-    return log.sync();
+    CompletableFuture<Void> held = log.append(new LogEntry.Staged(id, batch));
+    log.sync();
+    return held;
   }
 
   @Override
@@ -202,6 +203,11 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   @Override
   public CompletableFuture<Void> sync() {
     return log.sync();
+  }
+
+  @Override
+  public CompletableFuture<Void> nextSync() {
+    return log.nextSync();
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -52,7 +51,7 @@ final class Replica {
   private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
   private final Backlog backlog;
   private final CatchUp catchUp;
-  private final Confirmations confirmations;
+  private final SharedSyncs syncs;
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
@@ -83,7 +82,7 @@ final class Replica {
     this.nonce = nonce;
     appliedAtStart = disk.applied();
     backlog = new Backlog(disk);
-    confirmations = new Confirmations(disk, world.timers(), serial);
+    syncs = new SharedSyncs(disk, world.timers(), serial);
     catchUp = new CatchUp(world, layout, shard, disk, backlog, serial, this::publish);
   }
 
@@ -142,7 +141,7 @@ final class Replica {
   private CompletableFuture<Outcome> submitApplied(long version) {
     return world
         .ledger()
-        .submit(
+        .submitPatiently(
             new Command.Applied(new Holder(shard, world.network().self(), incarnation), version));
   }
 
@@ -212,10 +211,10 @@ final class Replica {
 
   /** Gives the incarnation, once the batch is durable. */
   CompletableFuture<Long> stage(ReplicaRequest.Stage request) {
-    return after(request.buildsOn(), () -> stage(request.id(), request.batch()));
+    return after(request.buildsOn(), () -> hold(request));
   }
 
-  private CompletableFuture<Void> stage(WriteId id, Batch batch) {
+  private CompletableFuture<Void> hold(ReplicaRequest.Stage request) {
     if (state != State.SERVING) {
       throw notReady();
     }
@@ -223,25 +222,24 @@ final class Replica {
       throw new HindsightException(
           ErrorCode.OVERLOADED, describe() + " holds too many uncommitted writes");
     }
-    boolean overlaps = backlog.holdsBatches();
-    backlog.hold(id, batch);
-    CompletableFuture<Void> held = disk.stage(id, batch, catchUp.peers());
-    if (!batch.hasFiles()) {
-      confirmations.staging(held, overlaps);
-    }
+    backlog.hold(request.id(), request.batch());
+    CompletableFuture<Void> held = disk.stage(request.id(), request.batch(), catchUp.peers());
+    syncs.forBatch(request.patient());
     catchUp.advance(false);
     return held;
   }
 
   /** Gives the incarnation, once this commit is applied and that is durable. */
-  CompletableFuture<Long> confirm(long commit) {
+  CompletableFuture<Long> confirm(long commit, boolean patient) {
     return after(
         commit,
         () -> {
           if (state != State.SERVING || commit < floor) {
             throw notReady();
           }
-          return confirmations.synced();
+          CompletableFuture<Void> synced = disk.nextSync();
+          syncs.forCommit(patient);
+          return synced;
         });
   }
 
@@ -325,7 +323,7 @@ final class Replica {
     reporting = true;
 
     serial.when(
-        disk.sync().thenCompose(_ -> submitApplied(version)),
+        syncs.now().thenCompose(_ -> submitApplied(version)),
         outcome -> {
           reporting = false;
           reported = version;

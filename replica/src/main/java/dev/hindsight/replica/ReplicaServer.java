@@ -137,8 +137,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.Stage stage -> {
         return replica.stage(stage).thenApply(ReplicaServer::encode);
       }
-      case ReplicaRequest.Confirm(long version) -> {
-        return replica.confirm(version).thenApply(ReplicaServer::encode);
+      case ReplicaRequest.Confirm(long version, boolean patient) -> {
+        return replica.confirm(version, patient).thenApply(ReplicaServer::encode);
       }
       case ReplicaRequest.Probe _ -> {
         return replica.probe().thenApply(ReplicaServer::encode);

@@ -17,7 +17,10 @@ interface ShardDisk {
   /** Hands over, once, the batches that were staged when the disk was opened. */
   Map<WriteId, Batch> takeStaged();
 
-  /** Completes once the batch and its files are durable. Missing files come from the peers. */
+  /**
+   * Completes once the batch and its files are durable; one without files waits for the next {@link
+   * #sync}. Missing files come from the peers.
+   */
   CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> peers);
 
   void drop(WriteId id);
@@ -27,6 +30,9 @@ interface ShardDisk {
 
   /** Completes once all that was staged and applied before the call is durable. */
   CompletableFuture<Void> sync();
+
+  /** Completes with the next {@link #sync}, and does not ask for one. */
+  CompletableFuture<Void> nextSync();
 
   /** The first commits after a version, or none if they are no longer kept. */
   CompletableFuture<List<Commit>> history(long afterVersion);

@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's staged batches and recent commits, on disk. It is the write-ahead log of the shard's
@@ -30,7 +29,8 @@ final class StagingLog implements AutoCloseable {
   private final ExecutorService thread;
   private List<Encoded> buffer = new ArrayList<>();
   private long bufferBytes;
-  private @Nullable CompletableFuture<Void> nextSync;
+  private CompletableFuture<Void> nextSync = new CompletableFuture<>();
+  private boolean syncDue;
 
   StagingLog(Path folder, Consumer<LogEntry> replay) throws IOException {
     parts = new LogParts(folder, replay);
@@ -39,13 +39,19 @@ final class StagingLog implements AutoCloseable {
             Thread.ofPlatform().daemon().name("staging-log").factory());
   }
 
-  /** Adds an entry, which becomes durable with the next sync. */
-  void append(LogEntry entry) {
+  /** Adds an entry, and gives the {@link #nextSync}, with which it becomes durable. */
+  CompletableFuture<Void> append(LogEntry entry) {
     Encoded encoded = new Encoded(entry, entry.encode());
     synchronized (this) {
       buffer.add(encoded);
       bufferBytes += encoded.payload().length;
+      return nextSync;
     }
+  }
+
+  /** Like {@link #sync}, but waits for someone else to ask for one. */
+  synchronized CompletableFuture<Void> nextSync() {
+    return nextSync;
   }
 
   /** Whether so much is unwritten that nothing should be added before a sync has succeeded. */
@@ -57,11 +63,11 @@ final class StagingLog implements AutoCloseable {
   CompletableFuture<Void> sync() {
     CompletableFuture<Void> synced;
     synchronized (this) {
-      if (nextSync != null) {
-        return nextSync;
+      synced = nextSync;
+      if (syncDue) {
+        return synced;
       }
-      synced = new CompletableFuture<>();
-      nextSync = synced;
+      syncDue = true;
     }
     try {
       thread.execute(() -> write(synced));
@@ -76,7 +82,8 @@ final class StagingLog implements AutoCloseable {
     synchronized (this) {
       entries = buffer;
       buffer = new ArrayList<>();
-      nextSync = null;
+      nextSync = new CompletableFuture<>();
+      syncDue = false;
     }
     try {
       if (!entries.isEmpty()) {
@@ -172,6 +179,7 @@ final class StagingLog implements AutoCloseable {
   public void close() throws IOException {
     sync();
     thread.close();
+    nextSync().completeExceptionally(closed());
     parts.close();
   }
 }

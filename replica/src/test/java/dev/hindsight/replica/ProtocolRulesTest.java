@@ -286,4 +286,17 @@ class ProtocolRulesTest {
     assertEquals(
         ErrorCode.WRITE_OUTCOME_UNKNOWN, HindsightException.of(write.exceptionNow()).code());
   }
+
+  @Test
+  void writesThatOverlapShareTheirSyncs() {
+    SimulatedCluster cluster = new SimulatedCluster(1, Rule.NONE);
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (int write = 0; write < 1_000; write++) {
+      writes.add(cluster.write("g0", 0));
+      cluster.simulator.run(cluster.simulator.random.nextInt(12));
+    }
+    assertEquals(List.of(), cluster.violations());
+    assertTrue(writes.stream().allMatch(write -> write.resultNow() > 0));
+    assertTrue(cluster.nodes.get("a").disk.syncs < writes.size() / 2);
+  }
 }

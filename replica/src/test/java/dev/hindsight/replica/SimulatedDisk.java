@@ -33,7 +33,9 @@ final class SimulatedDisk implements ShardDisk {
   private final Function<String, SimulatedDisk> peers;
   private final Map<WriteId, Batch> staged = new HashMap<>();
   private final List<LogEntry> unsynced = new ArrayList<>();
+  private CompletableFuture<Void> nextSync = new CompletableFuture<>();
   int copies;
+  int syncs;
 
   SimulatedDisk(
       Simulator simulator,
@@ -72,6 +74,14 @@ final class SimulatedDisk implements ShardDisk {
   private void write() {
     platter.log().addAll(unsynced);
     unsynced.clear();
+    CompletableFuture<Void> done = nextSync;
+    nextSync = new CompletableFuture<>();
+    done.complete(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> nextSync() {
+    return nextSync;
   }
 
   @Override
@@ -87,7 +97,7 @@ final class SimulatedDisk implements ShardDisk {
   @Override
   public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
     unsynced.add(new LogEntry.Staged(id, batch));
-    return sync();
+    return nextSync;
   }
 
   @Override
@@ -108,6 +118,7 @@ final class SimulatedDisk implements ShardDisk {
 
   @Override
   public CompletableFuture<Void> sync() {
+    syncs++;
     return CompletableFuture.runAsync(this::write, this::later);
   }
 

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.RelayTree;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * The file {@code cluster.json}. Stores and mirrors are those that the cluster was born with: from
@@ -123,7 +126,7 @@ public record ClusterConfig(
    * only its first three, so the third is in another zone.
    */
   public List<String> relaysOf(NodeConfig client) {
-    List<String> all = namesWith(Role.RELAY);
+    List<String> all = relayTree().lower();
     if (all.isEmpty()) {
       return List.of();
     }
@@ -138,6 +141,19 @@ public record ClusterConfig(
     Collections.rotate(far, place);
     relays.addAll(Math.min(2, relays.size()), far);
     return relays;
+  }
+
+  /** Each zone's first relay, then each zone's second, and so on. */
+  public RelayTree relayTree() {
+    List<NodeConfig> relays = nodesWith(Role.RELAY);
+    ToLongFunction<NodeConfig> rank =
+        relay ->
+            relays.stream()
+                .takeWhile(other -> !other.equals(relay))
+                .filter(other -> Objects.equals(other.zone(), relay.zone()))
+                .count();
+    return new RelayTree(
+        relays.stream().sorted(Comparator.comparingLong(rank)).map(NodeConfig::name).toList());
   }
 
   public List<URI> gateways() {

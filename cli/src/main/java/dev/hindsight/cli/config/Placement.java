@@ -1,5 +1,6 @@
 package dev.hindsight.cli.config;
 
+import dev.hindsight.ledger.RelayTree;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -45,8 +46,6 @@ public final class Placement {
     }
   }
 
-  private static final int GATEWAYS_PER_RELAY = 16;
-
   /** With this many machines, ledger members and relays have theirs to themselves. */
   private static final int LEAST_FOR_OWN_MACHINES = 10;
 
@@ -74,10 +73,7 @@ public final class Placement {
     boolean apart = tls && topology.gateways() == null && room >= LEAST_FOR_OWN_MACHINES;
     int gateways =
         or(topology.gateways(), !tls ? Math.min(2, room) : apart ? room - ledgers : room);
-    int relays =
-        or(
-            topology.relays(),
-            gateways < 2 * GATEWAYS_PER_RELAY ? 0 : gateways / GATEWAYS_PER_RELAY);
+    int relays = or(topology.relays(), RelayTree.sizeFor(gateways));
     placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
     placement.spread(Role.LEDGER, ledgers);
     placement.spread(Role.RELAY, relays);

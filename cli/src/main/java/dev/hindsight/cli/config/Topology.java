@@ -34,7 +34,8 @@ public record Topology(
         ledgers == null || List.of(1, 3, 5).contains(ledgers), "--ledgers must be 1, 3 or 5");
     Usage.require(
         planners == null || (planners >= 1 && planners <= 64), "--planners must be from 1 to 64");
-    Usage.require(relays == null || (relays >= 0 && relays <= 64), "--relays must be from 0 to 64");
+    Usage.require(
+        relays == null || (relays >= 0 && relays <= 128), "--relays must be from 0 to 128");
     Usage.require(cells == 0 || cells >= replicas, "--cells must be at least --replicas");
   }
 

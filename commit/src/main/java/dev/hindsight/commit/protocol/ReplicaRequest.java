@@ -9,18 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
 public sealed interface ReplicaRequest {
+  /** The longest that a voter puts off the sync of a patient request, for others to share it. */
+  long PATIENCE_MILLIS = 20;
+
   /**
    * Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation.
    *
    * @param buildsOn a commit of the shard that the write may have read. It is applied first, so
    *     that no rebuild of the ledger keeps the write without it
    */
-  record Stage(WriteId id, Batch batch, long buildsOn) implements ReplicaRequest {}
+  record Stage(WriteId id, Batch batch, long buildsOn, boolean patient) implements ReplicaRequest {}
 
   /**
    * Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage.
    */
-  record Confirm(long version) implements ReplicaRequest {}
+  record Confirm(long version, boolean patient) implements ReplicaRequest {}
 
   /**
    * Asks a node how far its shards have got, for a ledger that has started cold. The shard's id is
@@ -74,12 +77,12 @@ public sealed interface ReplicaRequest {
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
     switch (this) {
-      case Confirm(long version) -> out.number(11).number(version);
+      case Confirm(long version, boolean patient) -> out.number(11).number(version).bool(patient);
       case Testify _ -> out.number(12);
-      case Stage(WriteId id, Batch batch, long buildsOn) -> {
+      case Stage(WriteId id, Batch batch, long buildsOn, boolean patient) -> {
         id.encode(out.number(0));
         batch.encode(out);
-        out.number(buildsOn);
+        out.number(buildsOn).bool(patient);
       }
       case Notice notice -> {
         encodeLink(out.number(1), notice.link());
@@ -114,7 +117,7 @@ public sealed interface ReplicaRequest {
   /** Reads what follows the shard's id. */
   static ReplicaRequest decode(Decoder in) {
     return switch (in.natural()) {
-      case 0 -> new Stage(WriteId.decode(in), Batch.decode(in), in.number());
+      case 0 -> new Stage(WriteId.decode(in), Batch.decode(in), in.number(), in.bool());
       case 1 -> new Notice(decodeLink(in), in.bool() ? Batch.decode(in) : null);
       case 2 -> new Discard(WriteId.decode(in));
       case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
@@ -125,7 +128,7 @@ public sealed interface ReplicaRequest {
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
       case 10 -> new Survey(in.bool(), in.bool(), in.list(WriteId::decode));
-      case 11 -> new Confirm(in.number());
+      case 11 -> new Confirm(in.number(), in.bool());
       case 12 -> new Testify();
       default -> throw Decoder.malformed("unknown request to a replica");
     };

@@ -1,0 +1,63 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.commit.protocol.ReplicaRequest;
+import dev.hindsight.commit.protocol.Timers;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides when a shard's log is synced, so that patient writes share a sync. Every method runs on
+ * the replica's {@link Serial}.
+ */
+final class SharedSyncs {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final ShardDisk disk;
+  private final Timers timers;
+  private final Serial serial;
+  private Runnable cancelTimer = () -> {};
+  private long dueMillis = NEVER;
+  private long lastMillis = Long.MIN_VALUE;
+
+  SharedSyncs(ShardDisk disk, Timers timers, Serial serial) {
+    this.disk = disk;
+    this.timers = timers;
+    this.serial = serial;
+  }
+
+  CompletableFuture<Void> now() {
+    cancelTimer.run();
+    dueMillis = NEVER;
+    lastMillis = timers.nowMillis();
+    return disk.sync();
+  }
+
+  /** A patient batch is synced at once on a quiet shard, and at a steady beat on a busy one. */
+  void forBatch(boolean patient) {
+    by(patient ? lastMillis + ReplicaRequest.PATIENCE_MILLIS : Long.MIN_VALUE);
+  }
+
+  /** A patient commit is synced with the next batch, unless none comes in time. */
+  void forCommit(boolean patient) {
+    by(patient ? timers.nowMillis() + ReplicaRequest.PATIENCE_MILLIS : Long.MIN_VALUE);
+  }
+
+  private void by(long millis) {
+    long nowMillis = timers.nowMillis();
+    if (millis <= nowMillis) {
+      now();
+    } else if (millis < dueMillis) {
+      cancelTimer.run();
+      dueMillis = millis;
+      cancelTimer =
+          timers.after(
+              millis - nowMillis,
+              () ->
+                  serial.execute(
+                      () -> {
+                        if (dueMillis == millis) {
+                          now();
+                        }
+                      }));
+    }
+  }
+}
