@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Laggards {
   private static final long LEAST_PATIENCE_MILLIS = 4;
-  private static final long MOST_PATIENCE_MILLIS = 50;
+  private static final long MOST_PATIENCE_MILLIS = 250;
 
   private final UsualTime stagingTime = new UsualTime(TimeUnit.MILLISECONDS.toNanos(4));
   private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();

@@ -37,6 +37,11 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Catalog> snapshot();
 
+  /** Whether this node goes through relays, as in a cluster of many gateways. */
+  default boolean isRelayed() {
+    return false;
+  }
+
   /** The newest catalog that a snapshot has brought, however old, or null before the first. */
   @Nullable Catalog latest();
 

@@ -40,6 +40,11 @@ final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public boolean isRelayed() {
+    return !relays.used().isEmpty();
+  }
+
+  @Override
   public @Nullable Catalog latest() {
     return snapshots.latest();
   }

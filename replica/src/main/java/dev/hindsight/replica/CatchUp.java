@@ -26,7 +26,7 @@ final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
   /** How long a gap gets to close by itself: a millisecond for each ten copies in the cluster. */
-  private static final long LEAST_GRACE_MILLIS = 10;
+  private static final long LEAST_GRACE_MILLIS = 25;
 
   private static final long MOST_GRACE_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 500;

@@ -49,6 +49,8 @@ public final class Placement {
   /** With this many machines, ledger members and relays have theirs to themselves. */
   private static final int LEAST_FOR_OWN_MACHINES = 10;
 
+  private static final int RELAYS_ON_MEMBERS = 3;
+
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;
 
@@ -77,6 +79,13 @@ public final class Placement {
     placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
     placement.spread(Role.LEDGER, ledgers);
     placement.spread(Role.RELAY, relays);
+    if (apart && topology.relays() == null && relays == 0 && ledgers > 1) {
+      // A gateway's round then takes two packets, not two for each member of a majority.
+      placement.slots.stream()
+          .filter(slot -> slot.roles.contains(Role.LEDGER))
+          .limit(RELAYS_ON_MEMBERS)
+          .forEach(slot -> slot.take(Role.RELAY, Role.RELAY.toString()));
+    }
     if (apart) {
       placement.slots.stream()
           .filter(slot -> !slot.roles.contains(Role.GATEWAY))
