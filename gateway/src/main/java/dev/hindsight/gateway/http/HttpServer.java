@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Loops;
@@ -17,8 +19,11 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +67,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8);
+    Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
+    loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -81,7 +88,11 @@ public final class HttpServer implements AutoCloseable {
                     connections.add(channel);
                     SslContext secure = tls;
                     if (secure != null) {
-                      channel.pipeline().addLast(secure.newHandler(channel.alloc()));
+                      channel
+                          .pipeline()
+                          .addLast(
+                              requireNonNull(handshakes.get(channel.eventLoop())).newGate(),
+                              secure.newHandler(channel.alloc()));
                     }
                     channel
                         .pipeline()
