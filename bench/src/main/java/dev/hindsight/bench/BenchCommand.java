@@ -148,6 +148,18 @@ public final class BenchCommand {
 
   @Command(
       mixinStandardHelpOptions = true,
+      description = "Write the file that --prepared reads. Needs no server.")
+  void prepare(
+      @Mixin WorkloadOptions options,
+      @Option(names = "--draws", defaultValue = "200000", description = "Default: 200000.")
+          int draws,
+      @Parameters(paramLabel = "FILE") Path file)
+      throws IOException {
+    ModelTraffic.prepared(options.create(), new ModelTraffic.Options(draws, 0, false), file);
+  }
+
+  @Command(
+      mixinStandardHelpOptions = true,
       description = "Measure the workload's own properties. Needs no server.")
   void profile(@Mixin WorkloadOptions options) throws IOException {
     new Profile(options.create(), out()).print();

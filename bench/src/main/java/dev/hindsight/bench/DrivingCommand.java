@@ -84,6 +84,13 @@ abstract class DrivingCommand implements Callable<Integer> {
       description = "Recurring queries to draw and answer beforehand. Default: 200000.")
   int draws = 200_000;
 
+  @Option(
+      names = "--prepared",
+      paramLabel = "FILE",
+      description =
+          "Keep the model's answers here, so that the next run of this build starts quickly.")
+  @Nullable Path prepared;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Write the full report here.")
   @Nullable Path json;
 
@@ -108,16 +115,13 @@ abstract class DrivingCommand implements Callable<Integer> {
     if (draws < 1) {
       throw new IllegalArgumentException("--draws must be at least 1");
     }
-    for (Path file : new Path[] {json, svg}) {
+    for (Path file : new Path[] {json, svg, prepared}) {
       if (file != null && !Files.isDirectory(file.resolveSibling("."))) {
         throw new IOException("there is no folder for " + file);
       }
     }
     List<Endpoint> endpoints = server.endpoints();
-    Traffic traffic =
-        shapesFolder != null
-            ? new FolderTraffic(shapesFolder)
-            : new ModelTraffic(workload(), trafficOptions());
+    Traffic traffic = shapesFolder != null ? new FolderTraffic(shapesFolder) : modelTraffic();
     var options =
         new Driver.Options(
             connections,
@@ -131,6 +135,12 @@ abstract class DrivingCommand implements Callable<Integer> {
       out().flush();
     }
     return 0;
+  }
+
+  private Traffic modelTraffic() throws IOException {
+    return prepared == null
+        ? new ModelTraffic(workload(), trafficOptions())
+        : ModelTraffic.prepared(workload(), trafficOptions(), prepared);
   }
 
   Workload workload() {

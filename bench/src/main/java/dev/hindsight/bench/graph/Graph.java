@@ -61,6 +61,11 @@ public final class Graph {
     return schema;
   }
 
+  /** Differs between graphs of one schema that differ. */
+  public long identity() {
+    return Dice.roll(Dice.roll(seed, units), Double.doubleToLongBits(scale));
+  }
+
   public long seed() {
     return seed;
   }

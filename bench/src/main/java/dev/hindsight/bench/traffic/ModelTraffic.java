@@ -9,6 +9,8 @@ import dev.hindsight.bench.shape.QueryText;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
 import dev.hindsight.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A workload's traffic. A large sample of its recurring queries is drawn and answered beforehand;
@@ -44,6 +47,12 @@ public final class ModelTraffic implements Traffic {
 
   /** A drawn query with its model's measures. */
   public record Draw(Shape shape, long[] constants, Query query, Outcome outcome) {}
+
+  /** Only what recurs is worth remembering. */
+  @FunctionalInterface
+  private interface Model {
+    @Nullable Outcome answer(Graph graph, boolean withBulk, Shape shape, long[] row);
+  }
 
   private record Key(String shape, long constants) {}
 
@@ -71,6 +80,15 @@ public final class ModelTraffic implements Traffic {
             .toArray(Query[]::new);
   }
 
+  /** The same traffic, with the answers that a file has. Those that it lacked are added to it. */
+  public static ModelTraffic prepared(Workload workload, Options options, Path file)
+      throws IOException {
+    workload.outcomes().read(file);
+    ModelTraffic traffic = new ModelTraffic(workload, options);
+    workload.outcomes().write(file);
+    return traffic;
+  }
+
   @Override
   public Query next(SplittableRandom random) {
     if (random.nextDouble() < Workload.ONE_OFF_SHARE) {
@@ -94,7 +112,10 @@ public final class ModelTraffic implements Traffic {
       // Evenly spread from hubs to rare constants; one that is too heavy gives way to another.
       IntStream.range(0, 20 * each)
           .mapToDouble(i -> (i % each + random.nextDouble()) / each)
-          .mapToObj(quantile -> answer(shape, workload.constants().draw(shape, quantile, random)))
+          .mapToObj(
+              quantile ->
+                  answer(
+                      shape, workload.constants().draw(shape, quantile, random), Evaluator::answer))
           .filter(Optional::isPresent)
           .limit(each)
           .forEach(draw -> queries.add(draw.orElseThrow().query));
@@ -143,7 +164,7 @@ public final class ModelTraffic implements Traffic {
     while (true) {
       Shape shape = workload.oneOff(random);
       long[] row = workload.constants().draw(shape, random.nextDouble(), random);
-      Draw draw = isNew(shape) ? answer(shape, row).orElse(null) : null;
+      Draw draw = isNew(shape) ? answer(shape, row, Evaluator::answer).orElse(null) : null;
       if (draw != null
           && draw.outcome.entries() < MOST_ONE_OFF_ENTRIES
           && (draw.outcome.answer().rows() > 0 || random.nextInt(5) == 0)) {
@@ -163,7 +184,8 @@ public final class ModelTraffic implements Traffic {
       long[] row = workload.constants().draw(shape, random.nextDouble(), random);
       Shape drawn = shape;
       Key key = new Key(shape.name(), Arrays.stream(row).reduce(0, Dice::roll));
-      Optional<Draw> draw = answered.computeIfAbsent(key, _ -> answer(drawn, row));
+      Optional<Draw> draw =
+          answered.computeIfAbsent(key, _ -> answer(drawn, row, workload.outcomes()::answer));
       if (draw.isPresent()) {
         return draw.get();
       }
@@ -184,10 +206,10 @@ public final class ModelTraffic implements Traffic {
     return rank;
   }
 
-  private Optional<Draw> answer(Shape shape, long[] row) {
+  private Optional<Draw> answer(Shape shape, long[] row, Model model) {
     Graph graph = workload.graph();
-    Outcome before = Evaluator.answer(graph, false, shape, row);
-    Outcome after = options.withBulk ? Evaluator.answer(graph, true, shape, row) : before;
+    Outcome before = model.answer(graph, false, shape, row);
+    Outcome after = options.withBulk ? model.answer(graph, true, shape, row) : before;
     if (before == null || after == null) {
       return Optional.empty();
     }

@@ -3,6 +3,7 @@ package dev.hindsight.bench.workload;
 import dev.hindsight.bench.graph.Dice;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.shape.Constants;
+import dev.hindsight.bench.shape.Outcomes;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
 import java.util.Arrays;
@@ -33,8 +34,10 @@ final class StandInShapes {
 
   private final Graph graph;
   private final Constants constants;
+  private final Outcomes outcomes;
 
-  StandInShapes(Graph reference) {
+  StandInShapes(Graph reference, Outcomes outcomes) {
+    this.outcomes = outcomes;
     this.graph = reference;
     this.constants = new Constants(reference);
   }
@@ -75,7 +78,7 @@ final class StandInShapes {
       Outline outline = Outline.draw(random);
       for (int attempt = 0; attempt < ATTEMPTS_PER_OUTLINE; attempt++) {
         Shape shape = Inventor.attempt(graph, outline, random);
-        if (shape != null && isPlausible(Weight.of(graph, constants, shape, 10))) {
+        if (shape != null && isPlausible(Weight.of(graph, constants, outcomes, shape, 10))) {
           return weigh(shape, false);
         }
       }
@@ -91,7 +94,7 @@ final class StandInShapes {
   }
 
   private Candidate weigh(Shape shape, boolean precise) {
-    Weight weight = Weight.of(graph, constants, shape, precise ? 400 : 40);
+    Weight weight = Weight.of(graph, constants, outcomes, shape, precise ? 400 : 40);
     double[] measures = {
       weight.entries(),
       weight.jsonBytes(),

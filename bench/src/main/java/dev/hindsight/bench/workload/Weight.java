@@ -3,6 +3,7 @@ package dev.hindsight.bench.workload;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.shape.Constants;
 import dev.hindsight.bench.shape.Evaluator;
+import dev.hindsight.bench.shape.Outcomes;
 import dev.hindsight.bench.shape.Shape;
 import java.util.SplittableRandom;
 
@@ -16,7 +17,7 @@ record Weight(double entries, double jsonBytes, double nonEmpty, double heavy, d
   static final int HEAVY_ENTRIES = 8_000;
 
   /** Measures the shape at evenly spaced quantiles of its first constant. */
-  static Weight of(Graph graph, Constants constants, Shape shape, int samples) {
+  static Weight of(Graph graph, Constants constants, Outcomes outcomes, Shape shape, int samples) {
     SplittableRandom random = new SplittableRandom(samples);
     double entries = 0;
     double bytes = 0;
@@ -25,7 +26,7 @@ record Weight(double entries, double jsonBytes, double nonEmpty, double heavy, d
     double kept = 0;
     for (int i = 0; i < samples; i++) {
       long[] row = constants.draw(shape, (i + random.nextDouble()) / samples, random);
-      Evaluator.Outcome outcome = Evaluator.answer(graph, false, shape, row);
+      Evaluator.Outcome outcome = outcomes.answer(graph, false, shape, row);
       if (outcome != null) {
         kept++;
         entries += outcome.entries();

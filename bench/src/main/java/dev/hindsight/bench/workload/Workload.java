@@ -4,6 +4,7 @@ import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Constants;
+import dev.hindsight.bench.shape.Outcomes;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class Workload {
 
   private final Graph graph;
   private final Constants constants;
+  private final Outcomes outcomes;
   private final List<String> mirrors;
   private final Supplier<List<Shape>> recurring;
   private final Function<SplittableRandom, Shape> oneOffs;
@@ -39,11 +41,13 @@ public final class Workload {
 
   private Workload(
       Graph graph,
+      Outcomes outcomes,
       List<String> mirrors,
       Supplier<List<Shape>> recurring,
       Function<SplittableRandom, Shape> oneOffs) {
     this.graph = graph;
     this.constants = new Constants(graph);
+    this.outcomes = outcomes;
     this.mirrors = mirrors;
     this.recurring = recurring;
     this.oneOffs = oneOffs;
@@ -55,10 +59,12 @@ public final class Workload {
       throw new IllegalArgumentException(
           "a workload has from 100,000 to 6,000,000,000 edges, not " + edges);
     }
+    Outcomes outcomes = new Outcomes();
     if (name == Name.HOSTILE) {
       HostileSchema data = new HostileSchema();
       return new Workload(
           new Graph(data.schema, seed, 1, 1).resized(edges),
+          outcomes,
           HostileSchema.MIRRORS,
           () -> HostileShapes.ranked(data, seed),
           random -> HostileShapes.oneOff(data, random));
@@ -67,21 +73,22 @@ public final class Workload {
       HubSchema data = new HubSchema();
       return new Workload(
           new Graph(data.schema, seed, 1, 1).resized(edges),
+          outcomes,
           List.of(),
           () -> HubShapes.ranked(data, seed),
           random -> HubShapes.oneOff(data, random));
     }
     Graph reference = new Graph(DrugSchema.create(), seed, REFERENCE_UNITS, 1);
-    StandInShapes shapes = new StandInShapes(reference);
+    StandInShapes shapes = new StandInShapes(reference, outcomes);
     return new Workload(
-        reference.resized(edges), DrugSchema.MIRRORS, shapes::ranked, shapes::oneOff);
+        reference.resized(edges), outcomes, DrugSchema.MIRRORS, shapes::ranked, shapes::oneOff);
   }
 
   /**
    * This workload with so many copies of each entity, which is how it grows past a million edges.
    */
   public Workload inUnits(int units) {
-    return new Workload(graph.inUnits(units), mirrors, recurring, oneOffs);
+    return new Workload(graph.inUnits(units), outcomes, mirrors, recurring, oneOffs);
   }
 
   /** How traffic is spread over so many shapes. */
@@ -108,6 +115,10 @@ public final class Workload {
 
   public Constants constants() {
     return constants;
+  }
+
+  public Outcomes outcomes() {
+    return outcomes;
   }
 
   public List<String> stores() {

@@ -1,0 +1,94 @@
+package dev.hindsight.bench.shape;
+
+import dev.hindsight.bench.answer.Answer;
+import dev.hindsight.bench.answer.Fingerprint;
+import dev.hindsight.bench.graph.Dice;
+import dev.hindsight.bench.graph.Graph;
+import dev.hindsight.bench.shape.Evaluator.Outcome;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers what the {@link Evaluator} has answered, which is nearly all the work of preparing a
+ * run. A file carries that to later runs and other machines. Any thread may call.
+ */
+public final class Outcomes {
+  private static final long MARK = Fingerprint.hash("hindsight bench outcomes, format 1");
+
+  private final Map<Long, Optional<Outcome>> known = new ConcurrentHashMap<>();
+  private int stored;
+
+  /** As {@link Evaluator#answer}. */
+  public @Nullable Outcome answer(Graph graph, boolean withBulk, Shape shape, long[] row) {
+    long key =
+        Dice.roll(graph.identity(), Fingerprint.hash(withBulk + QueryText.of(graph, shape, row)));
+    Optional<Outcome> outcome = known.get(key);
+    if (outcome == null) {
+      outcome = Optional.ofNullable(Evaluator.answer(graph, withBulk, shape, row));
+      known.put(key, outcome);
+    }
+    return outcome.orElse(null);
+  }
+
+  /** Adds those of a file, if it is there. */
+  public void read(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      if (in.readLong() != MARK) {
+        throw new EOFException();
+      }
+      for (int left = in.readInt(); left > 0; left--) {
+        known.put(in.readLong(), in.readBoolean() ? Optional.of(outcome(in)) : Optional.empty());
+      }
+    } catch (EOFException cut) {
+      throw new IOException(file + " is not a whole file of prepared answers", cut);
+    }
+    stored = known.size();
+  }
+
+  private static Outcome outcome(DataInputStream in) throws IOException {
+    Answer answer = new Answer(in.readInt(), in.readLong(), in.readLong());
+    return new Outcome(answer, in.readInt(), in.readInt());
+  }
+
+  /** Replaces the file in one step, unless it has them all. */
+  public void write(Path file) throws IOException {
+    if (known.size() == stored) {
+      return;
+    }
+    Map<Long, Optional<Outcome>> all = new HashMap<>(known);
+    Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "answers", null);
+    try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+      out.writeLong(MARK);
+      out.writeInt(all.size());
+      for (Map.Entry<Long, Optional<Outcome>> entry : all.entrySet()) {
+        Outcome outcome = entry.getValue().orElse(null);
+        out.writeLong(entry.getKey());
+        out.writeBoolean(outcome != null);
+        if (outcome != null) {
+          out.writeInt(outcome.answer().rows());
+          out.writeLong(outcome.answer().bag());
+          out.writeLong(outcome.answer().sequence());
+          out.writeInt(outcome.entries());
+          out.writeInt(outcome.jsonBytes());
+        }
+      }
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    stored = all.size();
+  }
+}
