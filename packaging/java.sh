@@ -74,7 +74,7 @@ run_hindsight() {
       # A gateway needs the speed, and other roles the short pauses. See journal/one-core.md.
       collector=-XX:+UseZGC
       if names_a_gateway "$@"; then
-        collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10"
+        collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
       fi
       ;;

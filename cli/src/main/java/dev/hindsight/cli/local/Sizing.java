@@ -111,7 +111,11 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
       return List.of("-XX:+UseZGC");
     }
     return node.has(Role.GATEWAY)
-        ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=" + loops(node))
+        ? List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=10",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:ParallelGCThreads=" + loops(node))
         : List.of("-XX:+UseSerialGC");
   }
 
