@@ -23,9 +23,13 @@ public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
 
   /** The operators for one set of sources. */
-  record Compiled(Sources sources, PlanBuilder.Built built, Operator operator) {
-    Served served() {
-      return sources.isAllLocal() ? Served.COPY : built.readsCopy() ? Served.MIXED : Served.STORES;
+  record Compiled(Sources sources, PlanBuilder.Built built, Operator operator, Served served) {
+    Compiled(Sources sources, PlanBuilder.Built built, Operator operator) {
+      this(
+          sources,
+          built,
+          operator,
+          sources.isAllLocal() ? Served.COPY : built.readsCopy() ? Served.MIXED : Served.STORES);
     }
   }
 

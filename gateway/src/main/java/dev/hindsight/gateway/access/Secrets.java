@@ -9,6 +9,9 @@ import java.util.HexFormat;
 
 /** Makes and hashes tokens. They are long and random, so a plain hash protects them. */
 public final class Secrets {
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(Secrets::newDigest);
+
   private Secrets() {}
 
   public static String create() {
@@ -19,7 +22,7 @@ public final class Secrets {
 
   /** SHA-256, in hexadecimal. */
   public static String hash(String text) {
-    return HexFormat.of().formatHex(newDigest().digest(text.getBytes(UTF_8)));
+    return HexFormat.of().formatHex(DIGESTS.get().digest(text.getBytes(UTF_8)));
   }
 
   public static MessageDigest newDigest() {

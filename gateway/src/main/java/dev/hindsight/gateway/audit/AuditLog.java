@@ -24,7 +24,7 @@ public final class AuditLog implements AutoCloseable {
   private static final long FILE_BYTES = 64 << 20;
   private static final int KEPT_FILES = 15;
   private static final int MAX_WAITING = 65_536;
-  private static final Duration PAUSE = Duration.ofMillis(20);
+  private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
   /** Anyone can be refused, and must not be able to push the other lines out of the files. */

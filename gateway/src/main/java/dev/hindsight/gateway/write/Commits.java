@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -186,9 +187,14 @@ public final class Commits {
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     try {
       long patience = Math.max(0, call.deadline().remainingMillis()) + GRACE_MILLIS;
-      long version =
-          Fiber.await(
-              commit.get().copy().completeOnTimeout(UNDECIDED, patience, TimeUnit.MILLISECONDS));
+      CompletableFuture<Long> outcome = commit.get().copy();
+      // The loop's own timer, since any other would wake a thread twice for each write.
+      Future<?> timer =
+          exchange
+              .loop()
+              .schedule(() -> outcome.complete(UNDECIDED), patience, TimeUnit.MILLISECONDS);
+      outcome.whenComplete((_, _) -> timer.cancel(false));
+      long version = Fiber.await(outcome);
       if (version == UNDECIDED) {
         throw new HindsightException(
             ErrorCode.WRITE_OUTCOME_UNKNOWN,
