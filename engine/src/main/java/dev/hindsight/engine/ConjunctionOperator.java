@@ -19,13 +19,13 @@ final class ConjunctionOperator implements Operator {
 
   private final Members members;
   private final Leg planned;
-  private final int blindRows;
+  private final Patience patience;
 
   ConjunctionOperator(Plan.Conjunction plan) {
     members = new Members(plan);
     planned =
         Leg.of(members, IntStream.range(0, members.count).toArray(), new double[members.count]);
-    blindRows = plan.blindRows();
+    patience = new Patience(members.count, plan.blindRows());
   }
 
   @Override
@@ -38,6 +38,7 @@ final class ConjunctionOperator implements Operator {
     private final ShardRun run;
     private final Batch input;
     private final Sink sink;
+    private final long readsBefore;
     private @Nullable Lookahead lookahead;
     private @Nullable Leg restart;
     private int restartsLeft = MAX_RESTARTS;
@@ -47,6 +48,7 @@ final class ConjunctionOperator implements Operator {
       this.run = run;
       this.input = input;
       this.sink = sink;
+      readsBefore = run.probes() + run.entries();
     }
 
     boolean complete() {
@@ -119,11 +121,13 @@ final class ConjunctionOperator implements Operator {
           return Long.MAX_VALUE;
         }
         if (lookahead == null) {
-          lookahead = new Lookahead(members, run, input);
+          lookahead = new Lookahead(members, run, input, readsBefore);
         }
-        Leg best =
-            lookahead.best(
+        Lookahead.Advice advice =
+            lookahead.advise(
                 new Lookahead.Halt(leg, rows, row, ofRow, inAll, firstMember, mayRestart));
+        patience.looked(leg.member(), inAll, advice.saving());
+        Leg best = advice.leg();
         if (best.placed() != leg.placed()) {
           restart = best;
           restartsLeft--;
@@ -141,6 +145,6 @@ final class ConjunctionOperator implements Operator {
   }
 
   private long allowed(Leg leg, int rows) {
-    return blindRows + (long) Math.min(SURPRISE * leg.fanOut() * rows, 0x1p50);
+    return patience.rows(leg.member()) + (long) Math.min(SURPRISE * leg.fanOut() * rows, 0x1p50);
   }
 }

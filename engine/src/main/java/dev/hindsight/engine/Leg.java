@@ -2,6 +2,7 @@ package dev.hindsight.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ record Leg(
     for (int at = order.length - 1; at >= 0; at--) {
       int member = order[at];
       placed &= ~(1L << member);
+      if (!members.isReady(member, placed)) {
+        throw Decoder.malformed("a member of a conjunction comes before what it needs");
+      }
       leg =
           new Leg(
               member,

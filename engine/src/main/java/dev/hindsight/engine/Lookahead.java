@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookahead {
   private static final int LEAST_SCOUTS = 4;
-  private static final int MOST_SCOUTS = 64;
+  private static final int MOST_SCOUTS = 256;
   private static final int LEAST_EXTENSIONS = 64;
   private static final int MOST_EXTENSIONS = 4_096;
 
   // How much cheaper a way must look than going on, since samples err and changes waste some work.
   private static final double DETOUR_MARGIN = 1.15;
-  private static final double RESTART_MARGIN = 2.5;
+  private static final double RESTART_MARGIN = 1.3;
 
   /** A member that nothing waits for runs at once if its fan-out is below this. */
   private static final double REDUCING = 0.8;
@@ -40,80 +40,129 @@ final class Lookahead {
   record Halt(
       Leg leg, Batch rows, int row, long ofRow, long inAll, int firstMember, boolean mayRestart) {}
 
-  /** An order, which is known to cost at least {@code floor}. */
-  private record Way(
-      Prospect end, int first, boolean restarts, double margin, double floor, double price) {}
+  /** An order, and about how many look-ups it saves. */
+  record Advice(Leg leg, double saving) {}
+
+  /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
+  private record Way(Prospect end, int first, double price) {
+    boolean restarts() {
+      return first >= 0;
+    }
+  }
+
+  /** A long list that an order has met, and that scouts from the same start may well miss. */
+  private record Hub(int first, int member, long fresh, long matches) {}
 
   private final Members members;
   private final ShardRun run;
   private final Batch input;
 
-  /** By first member, what an order that was given up would have cost at least. */
-  private final double[] floors;
+  private final long readsBefore;
+
+  /**
+   * The reads so far. A new start must promise to save twice as many, so that errors cannot add up.
+   */
+  private long sunk;
+
+  private final List<Hub> hubs = new ArrayList<>();
 
   private final PriorityQueue<Way> open =
       new PriorityQueue<>(Comparator.comparingDouble(Way::price));
 
-  Lookahead(Members members, ShardRun run, Batch input) {
+  Lookahead(Members members, ShardRun run, Batch input, long readsBefore) {
+    this.readsBefore = readsBefore;
     this.members = members;
     this.run = run;
     this.input = input;
-    floors = new double[members.count];
   }
 
   /** The best order for the rows from the halt on, or for the whole input. */
-  Leg best(Halt halt) {
+  Advice advise(Halt halt) {
     long pending = halt.inAll + (halt.rows.size() - halt.row);
-    open.clear();
-    begin(halt, Math.clamp((long) Math.sqrt((double) pending) / 2, LEAST_SCOUTS, MOST_SCOUTS));
+    int scouts = scoutsFor((double) pending);
+    sunk = run.probes() + run.entries() - readsBefore;
+    int member = halt.leg.member();
+    hubs.add(
+        new Hub(halt.firstMember, member, members.fresh(member, halt.leg.placed()), halt.inAll));
+    Prospect here = begin(halt, scouts);
+    Way way = search(halt, pending);
+    // A step that is short may lead to much more, which deserves a closer look.
+    if (way != null && scoutsFor(way.price) >= 3 * scouts) {
+      here = begin(halt, scoutsFor(way.price));
+      way = search(halt, (long) way.price);
+    }
+    if (way == null) {
+      return new Advice(halt.leg, 0);
+    }
+    // The order under way is followed only until it has clearly lost.
+    double bar = DETOUR_MARGIN * way.price;
+    Prospect onward = here;
+    for (Leg leg = halt.leg;
+        leg != null && onward.least() <= bar + Patience.WORTHWHILE_SAVING;
+        leg = leg.next()) {
+      onward = onward.then(leg.member());
+    }
+    if (onward.least() <= bar) {
+      return new Advice(legs(onward), 0);
+    }
+
+    return new Advice(legs(way.end), onward.least() - way.end.cost);
+  }
+
+  private static int scoutsFor(double cost) {
+    return Math.clamp((long) Math.sqrt(cost) / 2, LEAST_SCOUTS, MOST_SCOUTS);
+  }
+
+  /** The cheapest whole order, or null if there are more than the stake is worth. */
+  private @Nullable Way search(Halt halt, long stake) {
     Set<Long> settled = new HashSet<>();
+    // A new start that leads to the rows in hand is no better for having missed their hubs.
+    if (halt.leg.placed() != 0) {
+      settled.add(~halt.leg.placed());
+    }
     long present = members.present(input);
-    int extensions = Math.clamp(pending, LEAST_EXTENSIONS, MOST_EXTENSIONS);
-    while (settled.size() < extensions) {
+    while (settled.size() < Math.clamp(stake, LEAST_EXTENSIONS, MOST_EXTENSIONS)) {
       Way way = open.remove();
-      Prospect end = way.end;
-      if (end.placed == members.all) {
-        if (way.restarts) {
-          floors[halt.firstMember] = Math.max(way.price, (double) pending);
-        }
-        return legs(end);
+      if (way.end.placed == members.all) {
+        return way;
       }
-      if (settled.add(way.restarts ? ~end.placed : end.placed)) {
+      if (settled.add(way.restarts() ? ~way.end.placed : way.end.placed)) {
         run.spend(members.count);
-        for (Prospect longer : extensions(end, present)) {
-          offer(longer, way.first, way.restarts, way.margin, way.floor);
+        for (Prospect longer : extensions(way.end, present)) {
+          offer(longer, way.first);
         }
       }
     }
-    return halt.leg;
+    return null;
   }
 
-  private void begin(Halt halt, int count) {
+  /** Offers the first step of every way, and returns the rows in hand. */
+  private Prospect begin(Halt halt, int count) {
+    open.clear();
     Scouts scouts = new Scouts(run, count);
     Leg leg = halt.leg;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;
     Prospect here = sample(scouts, count, leg.placed(), halt.rows, halt.row, onHub);
-    offer(here.then(leg.member()), leg.member(), false, 1, 0);
-    long others = members.ready(leg.placed()) & ~(1L << leg.member());
-    if (leg.placed() != 0) {
-      others &= joining(leg.placed(), members.present(halt.rows));
-    }
-    for (; others != 0; others &= others - 1) {
-      int member = Long.numberOfTrailingZeros(others);
-      offer(here.then(member), member, false, DETOUR_MARGIN, 0);
+    long nexts =
+        leg.placed() == 0
+            ? members.ready(0)
+            : sensible(leg.placed(), members.present(halt.rows), !halt.mayRestart);
+    for (; nexts != 0; nexts &= nexts - 1) {
+      offer(here.then(Long.numberOfTrailingZeros(nexts)), -1);
     }
     if (halt.mayRestart) {
       Prospect start = sample(scouts, count, 0, input, 0, 0);
-      long firsts = members.ready(0) & ~(Long.bitCount(leg.placed()) == 1 ? leg.placed() : 0);
-      for (; firsts != 0; firsts &= firsts - 1) {
+      for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
         int member = Long.numberOfTrailingZeros(firsts);
         // Scouts see nothing past a member that is no pattern, so only experience speaks for that.
-        if (members.operators[member] instanceof MatchOperator || floors[member] > 0) {
-          offer(start.then(member), member, true, RESTART_MARGIN, floors[member]);
+        if (members.operators[member] instanceof MatchOperator
+            || hubs.stream().anyMatch(hub -> hub.first == member)) {
+          offer(start.then(member), member);
         }
       }
     }
+    return here;
   }
 
   /** Sends some scouts to the row {@code from}, and spreads the others over the rest. */
@@ -129,19 +178,25 @@ final class Lookahead {
     return new Prospect(members, scouts, placed, rows.select(picked, count), weights);
   }
 
-  /** Each row of an unfinished order will be looked up at least once more. */
-  private void offer(Prospect end, int first, boolean restarts, double margin, double floor) {
-    double cost = end.cost + (end.placed == members.all ? 0 : end.rows);
-    open.add(new Way(end, first, restarts, margin, floor, margin * Math.max(floor, cost)));
+  private void offer(Prospect sampled, int first) {
+    Prospect end = sampled;
+    for (int i = 0; first >= 0 && i < hubs.size(); i++) {
+      Hub hub = hubs.get(i);
+      if (hub.first == first
+          && hub.member == end.member
+          && hub.fresh == members.fresh(end.member, end.placed & ~(1L << end.member))) {
+        end = end.givingAtLeast((double) hub.matches);
+      }
+    }
+    open.add(
+        new Way(end, first, first >= 0 ? RESTART_MARGIN * end.least() + 2 * sunk : end.least()));
   }
 
   /** Leaves have their obvious places, so only the other members make orders branch. */
   private List<Prospect> extensions(Prospect end, long present) {
-    long ready = members.ready(end.placed);
-    long joining = ready & joining(end.placed, present);
     long branching = 0;
     Prospect leaf = null;
-    for (long rest = joining == 0 ? ready : joining; rest != 0; rest &= rest - 1) {
+    for (long rest = sensible(end.placed, present, true); rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       if (members.isLeaf(member, end.placed)) {
         Prospect longer = end.then(member);
@@ -166,18 +221,28 @@ final class Lookahead {
     return (onlyChecks ? NEUTRAL : REDUCING) - leaf.fanOut;
   }
 
-  /** All members but the patterns that would be scanned whole for each row. */
-  private long joining(long placed, long present) {
+  /**
+   * The members that are ready, but for patterns that share no variable with the rows, as long as
+   * others do.
+   *
+   * @param anyAnchored whether a pattern with a constant will do all the same
+   */
+  private long sensible(long placed, long present, boolean anyAnchored) {
+    long ready = members.ready(placed);
     long bound = members.bound(placed) | present;
     long joining = 0;
-    for (int member = 0; member < members.count; member++) {
+    long anchored = 0;
+    for (long rest = ready; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
       if (!(members.operators[member] instanceof MatchOperator pattern)
-          || pattern.isAnchored()
           || (members.mentions(member) & bound) != 0) {
         joining |= 1L << member;
+      } else if (pattern.isAnchored()) {
+        anchored |= 1L << member;
       }
     }
-    return joining;
+    long sensible = joining | (anyAnchored || joining == 0 ? anchored : 0);
+    return sensible == 0 ? ready : sensible;
   }
 
   /** The order, with each leaf that only adds a value moved to where the rows are fewest. */
@@ -187,8 +252,10 @@ final class Lookahead {
       steps.addFirst(at);
     }
     List<Prospect> order = new ArrayList<>();
+    long moved = 0;
     for (Prospect step : steps) {
-      Prospect follows = narrowest(step);
+      Prospect follows = narrowest(step, moved);
+      moved |= follows == null ? 0 : 1L << step.member;
       order.add(follows == null ? order.size() : order.indexOf(follows) + 1, step);
     }
     return Leg.of(
@@ -197,8 +264,8 @@ final class Lookahead {
         order.stream().mapToDouble(step -> step.fanOut).toArray());
   }
 
-  /** The earlier step that this one should follow directly, if any. */
-  private @Nullable Prospect narrowest(Prospect step) {
+  /** The earlier step that this one should follow directly, if any, of those not moved. */
+  private @Nullable Prospect narrowest(Prospect step, long moved) {
     Prospect before = step.previous;
     if (before == null || step.fanOut > NEUTRAL || !members.isLeaf(step.member, before.placed)) {
       return null;
@@ -209,9 +276,10 @@ final class Lookahead {
         at != null
             && at.previous != null
             && members.fresh(step.member, at.placed) == fresh
-            && (members.ready(at.placed) >>> step.member & 1) != 0;
+            && members.isReady(step.member, at.placed);
         at = at.previous) {
-      if (NEUTRAL * at.rows < (narrowest == null ? before : narrowest).rows) {
+      if ((moved >>> at.member & 1) == 0
+          && NEUTRAL * at.rows < (narrowest == null ? before : narrowest).rows) {
         narrowest = at;
       }
     }

@@ -74,15 +74,17 @@ final class Members {
 
   /** The members that may run next. */
   long ready(long placed) {
-    long bound = bound(placed);
     long ready = 0;
     for (long rest = all & ~placed; rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
-      if ((needs[member] & ~bound) == 0 && (after[member] & ~placed) == 0) {
-        ready |= 1L << member;
-      }
+      ready |= isReady(member, placed) ? 1L << member : 0;
     }
     return ready;
+  }
+
+  boolean isReady(int member, long placed) {
+    return (after[member] & ~placed) == 0
+        && (needs[member] == 0 || (needs[member] & ~bound(placed)) == 0);
   }
 
   /** Whether no other member gains anything from this one's running next, but fewer rows. */

@@ -64,6 +64,23 @@ final class Prospect {
     cost = previous.cost + previous.rows * costPerRow + rows * MATCH_COST;
   }
 
+  /** What any order that begins so will cost: each row will be looked up at least once more. */
+  double least() {
+    return placed == members.all ? cost : cost + rows;
+  }
+
+  /** The same, where its last member is known to give so many rows. */
+  Prospect givingAtLeast(double least) {
+    if (rows >= least) {
+      return this;
+    }
+    Prospect before = requireNonNull(previous);
+    Prospect wider = new Prospect(before, member, least / before.rows, 1);
+    wider.untaken = untaken;
+    wider.unknown = unknown;
+    return wider;
+  }
+
   /** This order with one more member. What scouts cannot try is as the planner expected. */
   Prospect then(int next) {
     takeMatches();

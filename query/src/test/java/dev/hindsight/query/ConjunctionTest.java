@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,16 @@ class ConjunctionTest {
       assertEquals(39, outcome.rows.size());
       assertTrue(outcome.reads < 600, person + " read " + outcome.reads);
     }
+  }
+
+  @Test
+  void aShapeThatGainsNothingFromLookingAheadSoonStops() {
+    String star = ":ann :reads ?b . ?p :reads ?b . ?p :hears :annSong1 . ?p :name ?n";
+    long plain = run(star, 1 << 30).reads;
+
+    assertTrue(run(star, 8).reads > plain);
+    IntStream.range(0, 30).forEach(_ -> run(star, 8));
+    assertEquals(plain, run(star, 8).reads);
   }
 
   @Test
