@@ -26,6 +26,7 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
           out.number(6).string(store).string(host);
       case LayoutChange.DropMirror(String store, String host) ->
           out.number(7).string(store).string(host);
+      case LayoutChange.DropStore(String name) -> out.number(30).string(name);
       case LayoutChange.SplitShard(int shard) -> out.number(8).signed(shard);
       case LayoutChange.SetAddress(String node, String address) ->
           out.number(9).string(node).string(address);
@@ -42,6 +43,7 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
       case 5 -> new LayoutChange.DropNode((int) in.signed(), in.string());
       case 6 -> new LayoutChange.AddMirror(in.string(), in.string());
       case 7 -> new LayoutChange.DropMirror(in.string(), in.string());
+      case 30 -> new LayoutChange.DropStore(in.string());
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
       case 20 -> {

@@ -2,6 +2,8 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +46,7 @@ public final class Layout {
     return epoch;
   }
 
-  /** By id. The first is the default store. */
+  /** By id, dropped ones too. The first is the default store. */
   public List<Store> stores() {
     return stores;
   }
@@ -54,7 +56,28 @@ public final class Layout {
   }
 
   public @Nullable Store store(String name) {
-    return stores.stream().filter(store -> store.name().equals(name)).findAny().orElse(null);
+    return stores.stream()
+        .filter(store -> store.name().equals(name) && isLive(store))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Those that have not been dropped. */
+  public List<Store> liveStores() {
+    return stores.stream().filter(this::isLive).toList();
+  }
+
+  private boolean isLive(Store store) {
+    return !shardsOf(store.id()).isEmpty();
+  }
+
+  /** Whether some store has been dropped since an earlier layout, even if it was added again. */
+  public boolean hasDroppedSince(Layout earlier) {
+    return epoch != earlier.epoch && droppedShards() != earlier.droppedShards();
+  }
+
+  private long droppedShards() {
+    return shards.stream().filter(shard -> shard.voters().isEmpty()).count();
   }
 
   /** The mask of all stores. */
@@ -79,6 +102,12 @@ public final class Layout {
   /** The shard of a store that owns the subject with this {@code Term.hash}. */
   public Shard shardFor(int store, long subjectHash) {
     List<Shard> live = shardsByStore.get(store);
+    if (live.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.UNKNOWN_STORE,
+          "the graph lives in store %s, which was dropped; add that store again to use its graphs"
+              .formatted(store(store).name()));
+    }
     long key = Shard.keyOf(subjectHash);
     // Shards start out equally wide, so the guess is right until one is split.
     int at = (int) ((key * live.size()) >>> 32);

@@ -7,6 +7,12 @@ public sealed interface LayoutChange extends Change {
   /** A new store with one equally wide shard for each list of voters. */
   record AddStore(String name, List<List<String>> votersByShard) implements LayoutChange {}
 
+  /**
+   * Takes all of a store's shards off their nodes. Its id and its graphs' names stay its own, for a
+   * later store of the same name.
+   */
+  record DropStore(String name) implements LayoutChange {}
+
   /** Makes a node, usually a follower that has caught up, a voter. */
   record AddVoter(int shard, String node) implements LayoutChange {}
 

@@ -37,6 +37,7 @@ final class LayoutEditor {
   Layout apply(LayoutChange change) {
     switch (change) {
       case LayoutChange.AddStore(String name, List<List<String>> voters) -> addStore(name, voters);
+      case LayoutChange.DropStore(String name) -> dropStore(store(name));
       case LayoutChange.AddVoter(int shard, String node) -> addVoter(live(shard), node);
       case LayoutChange.AddFollower(int id, String node) -> {
         Shard shard = live(id);
@@ -61,8 +62,13 @@ final class LayoutEditor {
         STORE_NAME.matcher(name).matches(),
         "a store's name is 1 to 64 letters, digits, '.', '_' or '-', not '" + name + "'");
     require(old.store(name) == null, "store " + name + " already exists");
-    require(
-        stores.size() < Store.MAX_STORES, "a cluster has at most " + Store.MAX_STORES + " stores");
+    int id =
+        stores.stream()
+            .filter(store -> store.name().equals(name))
+            .mapToInt(Store::id)
+            .findAny()
+            .orElse(stores.size());
+    require(id < Store.MAX_STORES, "a cluster has at most " + Store.MAX_STORES + " stores");
     require(!votersByShard.isEmpty(), "a store needs at least one shard");
     int count = votersByShard.size();
     for (int i = 0; i < count; i++) {
@@ -71,7 +77,7 @@ final class LayoutEditor {
       shards.add(
           new Shard(
               shards.size(),
-              stores.size(),
+              id,
               Shard.KEY_COUNT * i / count,
               Shard.KEY_COUNT * (i + 1) / count,
               voters,
@@ -81,7 +87,9 @@ final class LayoutEditor {
               0,
               false));
     }
-    stores.add(new Store(stores.size(), name));
+    if (id == stores.size()) {
+      stores.add(new Store(id, name));
+    }
   }
 
   private void addVoter(Shard shard, String node) {
@@ -100,6 +108,32 @@ final class LayoutEditor {
             voters,
             followersBut(shard, node),
             voters.equals(shard.voters()) ? shard.epoch() : epoch));
+  }
+
+  private void dropStore(Store store) {
+    require(
+        store.id() != 0,
+        "store " + store.name() + " is the default store, and can only be emptied");
+    shards.replaceAll(
+        shard ->
+            shard.store() == store.id()
+                ? new Shard(
+                    shard.id(),
+                    shard.store(),
+                    shard.fromKey(),
+                    shard.toKey(),
+                    List.of(),
+                    List.of(),
+                    shard.epoch(),
+                    shard.parent(),
+                    shard.bornVersion(),
+                    true)
+                : shard.placed(
+                    shard.voters(),
+                    shard.followers().stream()
+                        .filter(follower -> follower.hostStore() != store.id())
+                        .toList(),
+                    shard.epoch()));
   }
 
   private void addMirror(Store store, Store host) {

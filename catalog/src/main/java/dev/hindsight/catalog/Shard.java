@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param parent the shard that this one was split from, or {@link #NO_PARENT}. It starts with the
  *     parent's final content in its range, and its chain of commits starts at the parent's last,
  *     {@code bornVersion}
- * @param retired whether it has been split: it takes no more writes and is in no store's list
+ * @param retired whether it has been split or dropped: it takes no more writes and is in no store's
+ *     list
  */
 public record Shard(
     int id,

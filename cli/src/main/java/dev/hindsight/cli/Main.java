@@ -12,6 +12,7 @@ import dev.hindsight.cli.client.LoadCommand;
 import dev.hindsight.cli.client.QueriesCommand;
 import dev.hindsight.cli.client.QueryCommand;
 import dev.hindsight.cli.client.RestoreCommand;
+import dev.hindsight.cli.client.RollbackCommand;
 import dev.hindsight.cli.client.ShapesCommand;
 import dev.hindsight.cli.client.StoresCommand;
 import dev.hindsight.cli.client.TokenCommand;
@@ -80,6 +81,7 @@ public final class Main {
             ExportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RollbackCommand.class,
             StoresCommand.class,
             CopiesCommand.class,
             ShapesCommand.class,

@@ -90,6 +90,7 @@ public final class BulkLoad {
   private final AtomicBoolean ending = new AtomicBoolean();
   private final AtomicReference<@Nullable HindsightException> failure = new AtomicReference<>();
   private volatile boolean over;
+  private volatile @Nullable Consumer<SplitWrite> finished;
 
   BulkLoad(LoadWorkshop workshop, Committer committer, Catalog catalog, Write rest) {
     long id = ThreadLocalRandom.current().nextLong();
@@ -107,6 +108,13 @@ public final class BulkLoad {
   /** A new feed of quads to insert. */
   public Feed inserter() {
     return new Feed(false);
+  }
+
+  /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
+  public void insertKept(Shard shard, long version, long lastCommit, Runnable check) {
+    try (Feed feed = inserter()) {
+      new KeptReader(workshop.network(), shard, version, lastCommit, check).readInto(feed);
+    }
   }
 
   /** A new feed of quads to delete. Deletes take effect before inserts. */
@@ -294,7 +302,8 @@ public final class BulkLoad {
   /**
    * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The write
    * replaces the one that the load began with, and must give graphs the same homes. So its key can
-   * cover the content.
+   * cover the content. If it has reads and fails as {@code CONFLICT}, the load stays open, to be
+   * committed again or aborted.
    */
   public CompletableFuture<Long> commit(Write last, long limitMillis) {
     long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
@@ -304,7 +313,12 @@ public final class BulkLoad {
           Objects.requireNonNullElseGet(
               failure.get(), () -> new IllegalStateException("the load was already committed")));
     }
-    return CompletableFuture.supplyAsync(this::finish, workshop.waiters())
+    return CompletableFuture.supplyAsync(
+            () -> {
+              finished = finished == null ? finish() : finished;
+              return finished;
+            },
+            workshop.waiters())
         .exceptionally(
             cause -> {
               throw Committer.notApplied(cause);
@@ -318,10 +332,14 @@ public final class BulkLoad {
                     Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     workshop.waiters()))
         .whenComplete(
-            (_, cause) ->
-                cleanUp(
-                    cause != null
-                        && HindsightException.of(cause).code() != ErrorCode.WRITE_OUTCOME_UNKNOWN));
+            (_, cause) -> {
+              ErrorCode code = cause == null ? null : HindsightException.of(cause).code();
+              if (code == ErrorCode.CONFLICT && last.reads() != null) {
+                ending.set(false);
+              } else {
+                cleanUp(code != null && code != ErrorCode.WRITE_OUTCOME_UNKNOWN);
+              }
+            });
   }
 
   private Consumer<SplitWrite> finish() {
@@ -343,6 +361,7 @@ public final class BulkLoad {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
       split.describe(contents::describe);
       homeless.forEach(split::requireHomeless);
+      split.bulk();
     };
   }
 

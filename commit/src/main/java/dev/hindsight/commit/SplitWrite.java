@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class SplitWrite {
   private static final int MOST_COUNTS_RESET = 2000;
 
+  /** Emptying a store of so many triples is a bulk write. */
+  private static final int LEAST_BULK_TRIPLES = 2000;
+
   /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
   private static final int MOST_CARRIED_BYTES = 64 << 10;
 
@@ -42,6 +45,7 @@ final class SplitWrite {
     final List<SegmentFile> subtracted = new ArrayList<>();
     final List<SegmentFile> added = new ArrayList<>();
 
+    boolean bulk;
     private @Nullable Batch batch;
 
     /** Only once the draft is complete. */
@@ -49,6 +53,9 @@ final class SplitWrite {
       if (batch == null) {
         Encoder change = new Encoder(256);
         Change.of(cleared, deletes, inserts).encode(change);
+        if (bulk) {
+          change.bool(true);
+        }
         batch = new Batch(change.toBytes(), subtracted, added, idempotencyKey);
       }
       return batch;
@@ -115,12 +122,17 @@ final class SplitWrite {
     if (cleared.contains(layout.store(store).graph())
         && catalog.graphs().entrySet().stream()
             .allMatch(home -> home.getValue() != store || cleared.contains(home.getKey()))) {
-      catalog.summary().predicates().stream()
-          .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
-          .filter(count -> count.getValue() > 0)
-          .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
-          .limit(MOST_COUNTS_RESET)
-          .forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
+      List<Map.Entry<Term, Long>> counts =
+          catalog.summary().predicates().stream()
+              .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
+              .filter(count -> count.getValue() > 0)
+              .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
+              .limit(MOST_COUNTS_RESET)
+              .toList();
+      counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
+      if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= LEAST_BULK_TRIPLES) {
+        bulk(store);
+      }
     }
   }
 
@@ -135,6 +147,16 @@ final class SplitWrite {
     }
     Draft draft = draft(shard);
     (deleting ? draft.subtracted : draft.added).addAll(files);
+  }
+
+  /** Has every shard of a store keep its state before this write, so that it can be rolled back. */
+  void bulk(int store) {
+    layout.shardsOf(store).forEach(shard -> draft(shard).bulk = true);
+  }
+
+  /** The same for each store that the write touches so far. */
+  void bulk() {
+    List.copyOf(drafts.keySet()).forEach(shard -> bulk(layout.shard(shard).store()));
   }
 
   /** Lets a load add to the record. */

@@ -71,7 +71,7 @@ public final class Writer implements AutoCloseable {
       load.abort();
       throw Committer.notApplied(failure);
     }
-    return load.commit();
+    return load.commit().whenComplete((_, _) -> load.abort());
   }
 
   /**

@@ -122,6 +122,8 @@ final class Copy {
   synchronized void jumped(Catalog to) {
     if (!Position.of(heard).leadsTo(to)) {
       end("the ledger was rebuilt");
+    } else if (to.layout().hasDroppedSince(heard.layout())) {
+      end("a store was dropped");
     }
     if (ended) {
       return;

@@ -3,6 +3,7 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,8 +58,10 @@ final class CatalogCopy {
     for (byte[] bytes : news.after(current.version())) {
       Change change = Change.decode(new Decoder(bytes));
       current = current.apply(change);
-      // Listeners follow what a record lists, so one that does not list everything is a gap.
-      boolean vague = change instanceof CommitRecord record && record.isVague();
+      // Listeners follow what a record lists, so any other change to the data is a gap.
+      boolean vague =
+          change instanceof LayoutChange.DropStore
+              || (change instanceof CommitRecord record && record.isVague());
       for (CommitListener listener : listeners) {
         tell(listener, vague ? null : change, current);
       }

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
@@ -248,6 +249,9 @@ public final class LedgerState {
                 Reason.NOT_SETTLED,
                 "too few of " + moved.voters() + " hold all of " + describe(old) + " yet"));
       }
+    }
+    if (change instanceof LayoutChange.DropStore) {
+      recent.changeEverything(next.version());
     }
     advanceTo(next);
     followLayout();

@@ -31,7 +31,7 @@ final class SourceProofs {
       }
       List<String> kept = new ArrayList<>();
       Map<String, List<String>> skipped = new TreeMap<>();
-      for (Store store : query.catalog().layout().stores()) {
+      for (Store store : query.catalog().layout().liveStores()) {
         if ((query.stores() & store.mask()) != 0) {
           String proof = proof(query, pattern, store, sources.of(item));
           (proof == null ? kept : skipped.computeIfAbsent(proof, _ -> new ArrayList<>()))

@@ -33,6 +33,10 @@ public record Document(
     this(name, syntax, base, rejects, false);
   }
 
+  Document as(String otherName, Syntax other) {
+    return new Document(otherName, other, base, rejects, keepsLabels);
+  }
+
   HindsightException failure(ErrorCode code, long line, long column, String problem) {
     String place = (line > 0 ? ", line " + line : "") + (column > 0 ? ", column " + column : "");
     return new HindsightException(code, name + place + ": " + problem);

@@ -60,9 +60,14 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
       } else {
         Lang language = RDFLanguages.contentTypeToLang(document.syntax().mediaType());
         Context context = new Context();
-        RDFParserRegistry.getFactory(language)
-            .create(language, new Profile(context))
-            .read(text, document.base(), language.getContentType(), this, context);
+        var parser = RDFParserRegistry.getFactory(language).create(language, new Profile(context));
+        Runnable parse =
+            () -> parser.read(text, document.base(), language.getContentType(), this, context);
+        if (document.syntax() == Syntax.RDF_XML) {
+          WrittenIris.during(parse);
+        } else {
+          parse.run();
+        }
       }
     } catch (HindsightException ours) {
       fail(ours);
@@ -135,7 +140,14 @@ final class JenaReader extends StreamRDFBase implements ErrorHandler {
 
   @Override
   public void fatal(String message, long line, long column) {
-    throw fail(ErrorCode.BAD_DATA, line, column, message);
+    boolean relative =
+        document.base() == null
+            && (message.startsWith("Relative URI") || message.contains("no base"));
+    throw fail(
+        ErrorCode.BAD_DATA,
+        line,
+        column,
+        relative ? message + "; give a base, with --base or base=" : message);
   }
 
   private HindsightException fail(ErrorCode code, long line, long column, String problem) {

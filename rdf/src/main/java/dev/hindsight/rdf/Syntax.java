@@ -31,9 +31,14 @@ public enum Syntax {
     return Stream.of(values()).filter(each -> each.names.contains(wanted)).findAny().orElse(null);
   }
 
+  /** Whether a name is that of an archive, whose files have syntaxes of their own. */
+  public static boolean isArchive(String name) {
+    return name.toLowerCase(Locale.ROOT).endsWith(".zip");
+  }
+
   /** The syntax that a name such as {@code DRUGS.NT.GZ} stands for. */
   public static @Nullable Syntax ofFile(String name) {
-    String plain = name.replaceFirst("(?i)\\.(gz|gzip|bz2|bzip2)$", "");
+    String plain = name.replaceFirst("(?i)\\.(gz|gzip|bz2|bzip2|xz|zst|zstd|zip)$", "");
     return named(plain.substring(plain.lastIndexOf('.') + 1));
   }
 }

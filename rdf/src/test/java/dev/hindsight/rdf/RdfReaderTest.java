@@ -334,17 +334,71 @@ class RdfReaderTest {
   }
 
   @Test
-  void aZipFileIsNamedAndNoneOfItsLinesLoad() throws IOException {
+  void aZipFileLoadsWholeOrNotAtAll() throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(packed)) {
-      zip.putNextEntry(new ZipEntry("drugs.nt"));
-      zip.write(TRIPLE.getBytes(UTF_8));
+      for (String name : List.of("drugs.nt", "README", "__MACOSX/._drugs.nt", "more/genes.owl")) {
+        zip.putNextEntry(new ZipEntry(name));
+        zip.write(
+            (name.equals("drugs.nt") ? TRIPLE : name.endsWith("owl") ? XML : "no RDF")
+                .getBytes(UTF_8));
+      }
     }
+    byte[] whole = packed.toByteArray();
     Document skipping = new Document("drugs", Syntax.N_TRIPLES, null, _ -> {});
+    assertEquals(2, read(whole, skipping).size());
+    for (int length = 6; length < whole.length - 22; length += 3) {
+      byte[] cut = Arrays.copyOf(whole, length);
+      assertThrows(HindsightException.class, () -> read(cut, skipping));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xz", "zstd"})
+  void joinedArchivesLoadWholeAndCutOnesDoNot(String kind) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    for (int member = 0; member < 2; member++) {
+      try (OutputStream out =
+          new CompressorStreamFactory().createCompressorOutputStream(kind, packed)) {
+        out.write(TRIPLE.repeat(50).getBytes(UTF_8));
+      }
+    }
+    assertEquals(100, read(packed.toByteArray(), Syntax.N_TRIPLES).size());
+    assertThrows(
+        HindsightException.class,
+        () -> read(Arrays.copyOf(packed.toByteArray(), packed.size() - 3), Syntax.N_TRIPLES));
+  }
+
+  @Test
+  void turtleLoadsUnderTheNameOfRdfXml() {
+    for (String start : List.of("", "# An ontology\n", "@prefix : <urn:> .", "PREFIX : <urn:>")) {
+      assertEquals(read(TRIPLE, Syntax.TURTLE), read(start + TRIPLE, Syntax.RDF_XML));
+    }
+  }
+
+  @Test
+  void rdfXmlMayHaveManyNamespacesAndOddIris() {
+    String namespaces =
+        IntStream.range(0, 250)
+            .mapToObj(i -> " xmlns:n" + i + "='urn:" + i + "'")
+            .collect(Collectors.joining());
+    assertEquals(1, read(XML.replace("<rdf:RDF", "<rdf:RDF" + namespaces), Syntax.RDF_XML).size());
+    for (String iri : List.of("http://e.org/a#b#c", "http://e.org/a/../b", "http://e.org/100%")) {
+      assertEquals(
+          Term.iri(iri), read(XML.replace("urn:a", iri), Syntax.RDF_XML).getFirst().getFirst());
+    }
+  }
+
+  @Test
+  void anOntologyThatIsAboutItselfNeedsOnlyABase() {
+    String text = XML.replace("urn:a", "");
+    assertEquals(
+        Term.iri("http://e.org/o"),
+        read(text.getBytes(UTF_8), new Document("o", Syntax.RDF_XML, "http://e.org/o", null))
+            .getFirst()
+            .getFirst());
     assertTrue(
-        assertThrows(HindsightException.class, () -> read(packed.toByteArray(), skipping))
-            .getMessage()
-            .contains("unpack"));
+        failure(text, Syntax.RDF_XML).contains("give a base"), failure(text, Syntax.RDF_XML));
   }
 
   private static Object outcome(String text, Syntax syntax, String base) {

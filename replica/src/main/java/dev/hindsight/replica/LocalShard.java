@@ -42,6 +42,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final SegmentShelf shelf;
   private final DataFolders data;
   private final StagingLog log;
+  private final KeptStates kept;
+  private final PastReadings readings;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
 
@@ -56,7 +58,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     this.folder = folder;
     peers = new Peers(network);
     shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
+    Folders.delete(folder.resolve("readings"));
     data = new DataFolders(folder, shard, failure::complete);
+    kept = new KeptStates(folder.resolve("kept"));
+    readings = new PastReadings(folder.resolve("readings"), shard, data, kept);
     try {
       log = new StagingLog(folder.resolve("log"), this::replay);
     } catch (IOException | RuntimeException cause) {
@@ -71,7 +76,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     if (entry instanceof LogEntry.Applied(Commit commit)
         && commit.link().previous() == applied()
         && hasFiles(commit.batch())) {
-      store(commit);
+      store(commit, decode(commit.batch()));
     }
   }
 
@@ -152,8 +157,11 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   public CompletableFuture<Void> apply(Commit commit, List<String> nodes) {
     Batch batch = commit.batch();
     if (!batch.hasFiles() && batch.change().length <= INLINE_BYTES && !log.isFull()) {
-      storeAndLog(commit);
-      return DONE;
+      Decoded small = decode(batch);
+      if (!small.bulk) {
+        storeAndLog(commit, small);
+        return DONE;
+      }
     }
     pin(commit.link().id(), batch);
     return Blocking.run(
@@ -166,14 +174,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
             awaitsLoad = !store().isPrepared(changeOf(batch));
             shelf.obtain(batch.files(), nodes);
           }
-          storeAndLog(commit);
+          storeAndLog(commit, decode(batch));
           shelf.unpin(commit.link().id());
         });
   }
 
-  private void storeAndLog(Commit commit) {
+  private void storeAndLog(Commit commit, Decoded decoded) {
     try {
-      store(commit);
+      store(commit, decoded);
       log.append(new LogEntry.Applied(commit));
     } catch (RuntimeException | Error cause) {
       failure.complete(HindsightException.of(cause));
@@ -181,23 +189,33 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
   }
 
-  private void store(Commit commit) {
+  private void store(Commit commit, Decoded decoded) {
+    if (decoded.bulk) {
+      kept.keep(store(), commit.link().version());
+    }
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
     }
-    store().apply(commit.link().version(), changeOf(commit.batch()));
+    store().apply(commit.link().version(), decoded.change);
     awaitsLoad = false;
   }
 
   private Change changeOf(Batch batch) {
-    Change change = Change.decode(new Decoder(batch.change()));
+    return decode(batch).change;
+  }
+
+  private record Decoded(Change change, boolean bulk) {}
+
+  private Decoded decode(Batch batch) {
+    Decoder in = new Decoder(batch.change());
+    Change change = Change.decode(in);
     if (batch.hasFiles()) {
       change =
           change.withSegments(
               batch.subtracted().stream().map(shelf::path).toList(),
               batch.added().stream().map(shelf::path).toList());
     }
-    return change;
+    return new Decoded(change, in.hasMore());
   }
 
   @Override
@@ -245,6 +263,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return Blocking.call(threads, () -> loans.read(request));
   }
 
+  CompletableFuture<byte[]> read(ReplicaRequest.ReadKept request) {
+    return Blocking.call(threads, () -> readings.read(request));
+  }
+
   /** Passes on every entry of the log. It blocks. */
   void readLog(Consumer<LogEntry> reader) {
     Fiber.await(log.readAll(reader));
@@ -269,6 +291,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   void maintain(boolean caughtUp) throws IOException {
     try {
       store().scrub();
+      readings.expire();
+      kept.maintain();
       if (caughtUp) {
         data.tidy();
       }
@@ -308,6 +332,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     peers.stop();
     threads.close();
     loans.close();
+    readings.close();
     try {
       // If the log is what was damaged, the data may be the only record of the latest commits.
       if (failure.isDone() && !store().failure().isDone()) {

@@ -127,6 +127,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
               .handle((_, _) -> borrow)
               .thenCompose(disk::lend);
       case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
+      case ReplicaRequest.ReadKept read ->
+          life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
       default -> handle(life.replica(), request);
     };
   }

@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
       StatusCommand.class,
       InitCommand.class,
       StoreCommands.AddStore.class,
+      StoreCommands.DropStore.class,
       StoreCommands.AddReplica.class,
       StoreCommands.DropReplica.class,
       StoreCommands.Split.class,

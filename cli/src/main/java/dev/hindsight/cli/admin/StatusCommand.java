@@ -96,7 +96,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static List<ShardRow> shards(Layout layout, Predicate<Shard> wanted) {
     List<ShardRow> rows = new ArrayList<>();
-    for (Store store : layout.stores()) {
+    for (Store store : layout.liveStores()) {
       List<Shard> shards = layout.shardsOf(store.id());
       IntStream.range(0, shards.size())
           .filter(number -> wanted.test(shards.get(number)))

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.config.ClusterConfig;
@@ -10,6 +11,8 @@ import dev.hindsight.cli.config.Usage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +71,30 @@ final class StoreCommands {
       changer.amend(new LayoutChange.AddStore(name, voters));
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
+    }
+  }
+
+  @Command(
+      name = "drop-store",
+      description = "Delete a store and all its data, for good. No rollback brings it back.")
+  static final class DropStore extends ChangeCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Override
+    void change(Changer changer) throws IOException {
+      Set<String> nodes = new TreeSet<>();
+      changer.shards(name, null).forEach(shard -> nodes.addAll(shard.nodes()));
+      changer.amend(new LayoutChange.DropStore(name));
+      Layout layout = changer.operator().layout();
+      nodes.removeIf(node -> !layout.shardsOn(node).isEmpty());
+      System.out.println(
+          "Store "
+              + name
+              + " is dropped."
+              + (nodes.isEmpty()
+                  ? ""
+                  : " These nodes now hold no shard: " + String.join(", ", nodes) + "."));
     }
   }
 

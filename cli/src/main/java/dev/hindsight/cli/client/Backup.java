@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup's folder: the data, this manifest, and the SHA-256 of both as {@code sha256sum} writes
@@ -69,15 +71,23 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
         folder.resolve(SUMS), sumLine(folder, MANIFEST) + "\n" + sumLine(folder, DATA) + "\n");
   }
 
-  /** The cluster's stores, each with its graphs. */
-  static Map<String, List<String>> graphsOf(GatewayClient client) throws IOException {
+  /** One store, or for null all, each with its graphs. */
+  static Map<String, List<String>> graphsOf(GatewayClient client, @Nullable String only)
+      throws IOException {
     JsonNode listing = client.json(client.request("/stores"));
-    Usage.require(listing.path("all").asBoolean(), "the token must be able to read every store");
+    Usage.require(
+        only != null || listing.path("all").asBoolean(),
+        "the token must be able to read every store");
     Map<String, List<String>> graphs = new LinkedHashMap<>();
     for (JsonNode store : listing.path("stores")) {
       graphs.put(
           store.path("name").asText(),
           store.required("graphs").valueStream().map(JsonNode::asText).toList());
+    }
+    if (only != null) {
+      Usage.require(
+          graphs.containsKey(only), "there is no store " + only + " that the token may read");
+      graphs.keySet().retainAll(Set.of(only));
     }
     return graphs;
   }

@@ -15,8 +15,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hindsight backup}. */
@@ -31,12 +33,15 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
   Path folder = Path.of("");
 
+  @Option(names = "--store", paramLabel = "S", description = "Only this store.")
+  @Nullable String store;
+
   @Override
   public Integer call() throws IOException {
     Usage.require(Folders.list(Folders.create(folder)).isEmpty(), folder + " is not empty");
     Path data = folder.resolve(Backup.DATA);
     try (GatewayClient client = gateway.connect()) {
-      Backup.graphsOf(client); // Refuses too weak a token before any work.
+      Backup.graphsOf(client, store); // Refuses too weak a token before any work.
       Files.createFile(
           data, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Backup backup;
@@ -58,7 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Replicas give rows in different orders, so a broken export starts again, on a new version. */
-  private static Backup saveWithRetries(GatewayClient client, Path data) throws IOException {
+  private Backup saveWithRetries(GatewayClient client, Path data) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return save(client, data);
@@ -73,8 +78,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static Backup save(GatewayClient client, Path data) throws IOException {
-    Export body = new Export(client);
+  private Backup save(GatewayClient client, Path data) throws IOException {
+    Export body = new Export(client, store);
     try (body;
         Progress progress = new Progress();
         OutputStream out =
@@ -90,7 +95,8 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     // A graph never changes its home, so a later list covers every graph in the data.
-    return new Backup(Backup.FORMAT, body.version(), Files.size(data), Backup.graphsOf(client));
+    return new Backup(
+        Backup.FORMAT, body.version(), Files.size(data), Backup.graphsOf(client, store));
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The quads of one version. Reading fails unless they end with their {@link EndMark}. */
 final class Export extends InputStream {
@@ -17,10 +18,13 @@ final class Export extends InputStream {
   private boolean atLineStart = true;
   private boolean ended;
 
-  Export(GatewayClient client) throws IOException {
+  /** Of one store, or for null of all. */
+  Export(GatewayClient client, @Nullable String store) throws IOException {
     response =
         client.send(
-            client.request("/data", "end-mark", true).header("Accept", "application/n-quads"));
+            client
+                .request("/data", "end-mark", true, "only-store", store)
+                .header("Accept", "application/n-quads"));
   }
 
   long version() {

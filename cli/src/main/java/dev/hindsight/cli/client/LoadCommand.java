@@ -64,6 +64,11 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--delete", description = "Remove the files' triples instead.")
   boolean delete;
 
+  @Option(
+      names = "--replace",
+      description = "The files take the place of all that the store, or the graph, holds.")
+  boolean replace;
+
   @Option(names = "--parallel", paramLabel = "N", description = "Stores at once. Default: 4.")
   int parallel = 4;
 
@@ -74,6 +79,7 @@ public final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Usage.require(parallel >= 1, "--parallel must be at least 1");
+    Usage.require(!(replace && delete), "give --replace or --delete, not both");
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
       files.addAll(LoadPlan.expand(path));
@@ -176,7 +182,9 @@ public final class LoadCommand implements Callable<Integer> {
                     "skip-bad",
                     skipBad ? true : null,
                     "delete",
-                    delete ? true : null)));
+                    delete ? true : null,
+                    "replace",
+                    replace ? true : null)));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       } catch (HindsightException refusal) {

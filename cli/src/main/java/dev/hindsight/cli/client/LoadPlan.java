@@ -30,7 +30,9 @@ final class LoadPlan {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(path)) {
       for (Path entry : entries.sorted().toList()) {
-        if (Files.isRegularFile(entry) && !nameOf(entry).startsWith(".") && isRdf(entry)) {
+        if (Files.isRegularFile(entry)
+            && !nameOf(entry).startsWith(".")
+            && Syntax.ofFile(nameOf(entry)) != null) {
           files.add(entry);
         } else {
           System.err.println(
@@ -43,7 +45,7 @@ final class LoadPlan {
   }
 
   static boolean isRdf(Path file) {
-    return Syntax.ofFile(nameOf(file)) != null;
+    return Syntax.ofFile(nameOf(file)) != null || Syntax.isArchive(nameOf(file));
   }
 
   /**

@@ -1,10 +1,17 @@
 package dev.hindsight.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.cli.config.Usage;
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,14 +19,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code hindsight restore}. */
 @Command(
     name = "restore",
-    description = "Load a backup, whole or not at all, into an empty cluster that has its stores.")
+    description =
+        "Load a backup, whole or not at all, into an empty cluster that has its stores, or in place of one store.")
 public final class RestoreCommand implements Callable<Integer> {
   private static final int UPDATE_CHARACTERS = 128 << 10;
   private static final String HAS_DATA = "ASK { ?s ?p ?o }";
@@ -29,48 +42,96 @@ public final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The backup's folder.")
   Path folder = Path.of("");
 
+  @Option(
+      names = "--store",
+      paramLabel = "S",
+      description = "Only this store. What it holds now is replaced.")
+  @Nullable String store;
+
   @Override
   public Integer call() throws IOException {
     Backup backup = Backup.read(folder);
     try (GatewayClient client = gateway.connect();
         Progress progress = new Progress()) {
-      Map<String, List<String>> present = Backup.graphsOf(client);
-      Usage.require(
-          present.keySet().containsAll(backup.graphs().keySet()),
-          "the cluster needs the backup's stores: " + String.join(",", backup.graphs().keySet()));
-      Usage.require(
-          !client
-              .json(client.request("/sparql", "query", HAS_DATA))
-              .required("boolean")
-              .asBoolean(),
-          "the cluster is not empty");
-      for (Map.Entry<String, List<String>> store : backup.graphs().entrySet()) {
-        Set<String> homeless = new LinkedHashSet<>(store.getValue());
-        requireNonNull(present.get(store.getKey())).forEach(homeless::remove);
-        place(client, store.getKey(), homeless, progress);
+      Map<String, List<String>> present = Backup.graphsOf(client, store);
+      if (store == null) {
+        Usage.require(
+            present.keySet().containsAll(backup.graphs().keySet()),
+            "the cluster needs the backup's stores: " + String.join(",", backup.graphs().keySet()));
+        Usage.require(
+            !client
+                .json(client.request("/sparql", "query", HAS_DATA))
+                .required("boolean")
+                .asBoolean(),
+            "the cluster is not empty; --store replaces one store");
+        for (Map.Entry<String, List<String>> each : backup.graphs().entrySet()) {
+          Set<String> homeless = new LinkedHashSet<>(each.getValue());
+          requireNonNull(present.get(each.getKey())).forEach(homeless::remove);
+          place(client, each.getKey(), homeless, progress);
+        }
+      } else {
+        Usage.require(backup.graphs().containsKey(store), "the backup has no store " + store);
       }
-
+      Path data =
+          store == null || backup.graphs().size() == 1
+              ? folder.resolve(Backup.DATA)
+              : extract(requireNonNull(backup.graphs().get(store)));
+      long bytes = Files.size(data);
       AtomicLong sent = new AtomicLong();
       Upload upload =
           new Upload(
-              List.of(folder.resolve(Backup.DATA)),
-              bytes -> {
-                long all = sent.addAndGet(bytes);
-                progress.show(
-                    () -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, backup.bytes() / 1e6));
+              List.of(data),
+              more -> {
+                long all = sent.addAndGet(more);
+                progress.show(() -> "Sent %,.1f of %,.1f MB".formatted(all / 1e6, bytes / 1e6));
               });
       progress.repeat(
-          () ->
-              sent.get() < backup.bytes() ? null : "Sent everything; the stores are taking it in");
+          () -> sent.get() < bytes ? null : "Sent everything; the stores are taking it in");
       long quads =
           client
-              .json(upload.into(client.request("/load", "keep-labels", true)))
+              .json(
+                  upload.into(
+                      client.request(
+                          "/load",
+                          "keep-labels",
+                          true,
+                          "store",
+                          store,
+                          "replace",
+                          store == null ? null : true)))
               .path("triples")
               .asLong();
       progress.close();
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
     return 0;
+  }
+
+  /** Copies the quads of some graphs into a temporary file. */
+  private Path extract(List<String> graphs) throws IOException {
+    Set<String> endings =
+        graphs.stream()
+            .map(graph -> graph.startsWith("_:") ? graph + " ." : "<" + graph + "> .")
+            .collect(Collectors.toSet());
+    Path file = Files.createTempFile("hindsight-", "-" + Backup.DATA);
+    file.toFile().deleteOnExit();
+    try (BufferedReader in =
+            new BufferedReader(
+                new InputStreamReader(
+                    new GZIPInputStream(Files.newInputStream(folder.resolve(Backup.DATA))),
+                    UTF_8));
+        Writer out =
+            new BufferedWriter(
+                new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8))) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        // A backup's lines end in their graph, and no graph's name holds a space.
+        if (endings.contains(
+            line.substring(line.lastIndexOf(' ', line.length() - " .".length() - 1) + 1))) {
+          out.append(line).append('\n');
+        }
+      }
+    }
+    return file;
   }
 
   /** Gives graphs their home, many in each request. */

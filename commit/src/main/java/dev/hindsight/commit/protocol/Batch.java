@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /**
  * One write's part for one shard.
  *
- * @param change an encoded {@code storage.Change}, which stays encoded until it is applied
+ * @param change an encoded {@code storage.Change}, which stays encoded until it is applied. One
+ *     more byte after it marks a bulk write, before which the replica keeps its state
  * @param subtracted segments whose quads are deleted
  * @param added segments whose quads are inserted
  * @param idempotencyKey the write's, or the empty string; kept for a ledger that has to be rebuilt

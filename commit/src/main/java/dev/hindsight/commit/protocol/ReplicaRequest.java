@@ -59,6 +59,17 @@ public sealed interface ReplicaRequest {
   /** Asks for a chunk of one of a borrowed checkpoint's files. */
   record ReadCheckpoint(long loan, int file, long offset) implements ReplicaRequest {}
 
+  /**
+   * Asks for the next quads that a shard held at an earlier version. The reply says whether more
+   * follow, then has four terms for each quad. It fails as {@code NOT_FOUND} if the version is not
+   * kept.
+   *
+   * @param reading random, and the same for all pages
+   * @param lastCommit what the replica must have applied first
+   */
+  record ReadKept(long reading, long page, long version, long lastCommit)
+      implements ReplicaRequest {}
+
   /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
   record Probe() implements ReplicaRequest {}
 
@@ -108,6 +119,8 @@ public sealed interface ReplicaRequest {
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
       case Probe _ -> out.number(9);
+      case ReadKept(long reading, long page, long version, long lastCommit) ->
+          out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
       case Survey(boolean fence, boolean contents, List<WriteId> writes) ->
           out.number(10).bool(fence).bool(contents).list(writes, (_, id) -> id.encode(out));
     }
@@ -127,6 +140,7 @@ public sealed interface ReplicaRequest {
       case 7 -> new Borrow(in.number());
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
+      case 30 -> new ReadKept(in.fixed(), in.number(), in.number(), in.number());
       case 10 -> new Survey(in.bool(), in.bool(), in.list(WriteId::decode));
       case 11 -> new Confirm(in.number(), in.bool());
       case 12 -> new Testify();

@@ -6,6 +6,7 @@ import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
@@ -16,6 +17,7 @@ import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
+import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.Upload;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
@@ -42,13 +44,55 @@ final class GraphRoutes {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
     exchange.allow("POST");
-    Commits commits = beginUpload(call, WriteKind.ADD_FILES);
+    boolean replacing = call.parameters().flag("replace");
+    Commits commits =
+        beginUpload(call, replacing ? WriteKind.REPLACE_BY_FILES : WriteKind.LOAD_FILES);
+    if (replacing && call.parameters().one("store") == null && graphOf(call) == null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "name what is replaced, with store=NAME or graph=IRI");
+    }
     String named = call.parameters().one("graph");
     Term graph =
         named != null && BLANK.matcher(named).matches() && Upload.keepsLabels(call)
             ? Term.blank(named.substring("_:".length()))
             : Objects.requireNonNullElse(graphOf(call), commits.store().graph());
-    exchange.response().json(200, Upload.run(call, commits, graph, false, null));
+    boolean oneGraph = named != null || call.parameters().one("default") != null;
+    Upload.Mode mode =
+        !replacing
+            ? Upload.Mode.ADD
+            : oneGraph ? Upload.Mode.REPLACE_GRAPH : Upload.Mode.REPLACE_STORE;
+    exchange.response().json(200, Upload.run(call, commits, graph, mode, null));
+  }
+
+  static void rollback(Call call) {
+    Exchange exchange = call.exchange();
+    Route.segments(exchange, 0);
+    exchange.allow("POST");
+    String to = call.parameters().one("to");
+    if (call.parameters().one("store") == null || to == null || !to.matches("\\d{1,18}")) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "a rollback takes store=NAME and to=VERSION");
+    }
+    Commits commits = beginUpload(call, WriteKind.ROLLBACK);
+    long version = commits.unlessRepeated(() -> Rollback.run(call, commits, Long.parseLong(to)));
+    exchange.response().json(200, Map.of("version", version));
+  }
+
+  /** Every graph, or those of the store that {@code only-store} names. */
+  private static Dataset exported(Call call) {
+    String name = call.parameters().one("only-store");
+    if (name == null) {
+      return Dataset.EVERYTHING;
+    }
+    Store store = call.catalog().layout().store(name);
+    call.rights()
+        .require(
+            store == null ? call.rights().read() == Rights.ALL : call.rights().canRead(store.id()),
+            "read store " + name);
+    if (store == null) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
+    }
+    return new Dataset(List.of(), Commits.graphsOf(store, call.catalog()));
   }
 
   /**
@@ -132,10 +176,11 @@ final class GraphRoutes {
     Term graph = graphOf(call);
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
-    Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
     if (runs) {
-      call.admit(all, dataset);
+      call.admit(all, graph == null ? exported(call) : Lookups.only(graph));
     }
+    // Being admitted may have taken a newer snapshot, with more graphs.
+    Dataset dataset = graph == null ? exported(call) : Lookups.only(graph);
     exchange.response().header(Call.VERSION, call.catalog().version());
     if (graph != null) {
       requireExisting(call, graph);
@@ -179,7 +224,11 @@ final class GraphRoutes {
     }
     int status = exists(call, graph) ? 200 : 201;
     String base = graph.text().startsWith("http") ? graph.text() : null;
-    exchange.response().json(status, Upload.run(call, commits, graph, replacing, base));
+    exchange
+        .response()
+        .json(
+            status,
+            Upload.run(call, commits, graph, replacing ? Upload.Mode.PUT : Upload.Mode.ADD, base));
   }
 
   private static Commits beginUpload(Call call, WriteKind kind) {

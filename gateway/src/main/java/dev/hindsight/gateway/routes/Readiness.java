@@ -13,6 +13,7 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -65,7 +66,7 @@ public final class Readiness {
     }
 
     List<Store> stores() {
-      return catalog == null ? List.of() : catalog.layout().stores();
+      return catalog == null ? List.of() : catalog.layout().liveStores();
     }
 
     @Nullable String problem() {
@@ -184,9 +185,7 @@ public final class Readiness {
   }
 
   private static List<String> graphsOf(Store store, Catalog catalog) {
-    return catalog.graphs().entrySet().stream()
-        .filter(home -> home.getValue() == store.id())
-        .map(Map.Entry::getKey)
+    return Commits.graphsOf(store, catalog).stream()
         .map(graph -> graph.kind() == TermKind.BLANK ? graph.toString() : graph.text())
         .sorted()
         .toList();

@@ -15,6 +15,7 @@ enum Route {
   UPDATE,
   DATA,
   LOAD,
+  ROLLBACK,
   EXPLAIN,
   SHAPES,
   QUERIES,
@@ -63,7 +64,7 @@ enum Route {
   boolean writes(Exchange exchange) {
     return !onlyReads(exchange)
         && switch (this) {
-          case UPDATE, DATA, LOAD, TOKENS -> true;
+          case UPDATE, DATA, LOAD, ROLLBACK, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };

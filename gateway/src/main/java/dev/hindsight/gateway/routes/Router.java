@@ -121,6 +121,7 @@ public final class Router implements Consumer<Exchange> {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);
       case DATA -> graphs.data(call);
       case LOAD -> graphs.load(call);
+      case ROLLBACK -> GraphRoutes.rollback(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> AdminRoutes.tokens(call);

@@ -14,6 +14,9 @@ enum WriteKind {
       "update using-graph-uri using-named-graph-uri store format output results default-graph-uri"
           + " named-graph-uri"),
   ADD_FILES("graph store default format name base skip-bad keep-labels delete"),
+  LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace"),
+  REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace"),
+  ROLLBACK("store to"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
   ADMINISTRATION("plan seconds keep-made");

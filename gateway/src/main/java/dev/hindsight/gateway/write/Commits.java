@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.commit.BulkLoad;
 import dev.hindsight.commit.Write;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -30,12 +32,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What every kind of write shares: its default store, its key, the caller's rights, the commit. */
 public final class Commits {
   private static final long GRACE_MILLIS = 3_000;
   private static final long UNDECIDED = -1;
+  private static final int REPLACE_ATTEMPTS = 6;
 
   private static final int MAX_KEY_CHARACTERS = 1024;
 
@@ -70,7 +74,10 @@ public final class Commits {
         + exchange.path()
         + Stream.of("store", "graph", "default", "delete", "base", "skip-bad", "keep-labels")
             .map(exchange.parameters()::all)
-            .toList();
+            .toList()
+        + Stream.of("replace", "to")
+            .flatMap(name -> exchange.parameters().all(name).stream())
+            .collect(Collectors.joining());
   }
 
   private static String idempotencyKey(Call call, Supplier<String> content) {
@@ -169,6 +176,41 @@ public final class Commits {
     RequestEvents.note(write, call.exchange());
     rightOfWay.give(allowed);
     return decide(() -> call.backend().writer().write(allowed));
+  }
+
+  /** Commits a load in place of all that the store holds. */
+  long replaceStore(BulkLoad load, Map<Term, String> homes, Set<Term> graphs) {
+    for (int attempt = 1; ; attempt++) {
+      long beganNanos = System.nanoTime();
+      Catalog catalog = call.renewCatalog();
+      // A write that makes a new graph meanwhile must not survive in part.
+      ReadSet reads = new ReadSet(catalog.version(), List.of(ReadSet.GRAPH_NAMES), 0);
+      Write rest =
+          Write.of(graphsOf(store, catalog), List.of(), List.of())
+              .withHomes(homes)
+              .withReads(reads);
+      try {
+        return commit(load, rest, graphs);
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.CONFLICT || attempt == REPLACE_ATTEMPTS) {
+          throw failure;
+        }
+      }
+      if (attempt > 1) {
+        rightOfWay.claim(reads, System.nanoTime() - beganNanos);
+      }
+    }
+  }
+
+  /** Every graph whose home a store is. */
+  public static List<Term> graphsOf(Store store, Catalog catalog) {
+    return Fiber.inOneGo(
+        catalog.graphs().size(),
+        () ->
+            catalog.graphs().entrySet().stream()
+                .filter(home -> home.getValue() == store.id())
+                .map(Map.Entry::getKey)
+                .toList());
   }
 
   /** The same for a load into some graphs, and what goes with it. */

@@ -33,7 +33,7 @@ final class Intake {
   private final Write rest;
   private final Term usualGraph;
   private final boolean deleting;
-  private final boolean replacesOneGraph;
+  private final Upload.Mode mode;
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
@@ -41,13 +41,20 @@ final class Intake {
   private @Nullable BulkLoad bulk;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
-  Intake(Call call, Commits commits, Write rest, Term usualGraph, boolean deleting, int threads) {
+  Intake(
+      Call call,
+      Commits commits,
+      Write rest,
+      Term usualGraph,
+      Upload.Mode mode,
+      boolean deleting,
+      int threads) {
     this.call = call;
     this.commits = commits;
     this.rest = rest;
     this.usualGraph = usualGraph;
     this.deleting = deleting;
-    replacesOneGraph = call.exchange().method().equals("PUT");
+    this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
     checkGraph(usualGraph);
@@ -67,6 +74,13 @@ final class Intake {
   private void checkGraph(Term graph) {
     if (checkedGraphs.add(graph)) {
       rights.requireWrite(catalog, graph, commits.store());
+      int home = catalog.home(graph);
+      if (mode == Upload.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "the files replace store %s, and name the graph %s of store %s"
+                .formatted(commits.store().name(), graph, catalog.layout().store(home).name()));
+      }
     }
   }
 
@@ -79,7 +93,8 @@ final class Intake {
 
   /** Passes on what the sinks still hold. It blocks. */
   void close() {
-    if (bulk != null) {
+    // However small, a replacement is a bulk write, so that it can be rolled back.
+    if (bulk != null || mode == Upload.Mode.REPLACE_GRAPH || mode == Upload.Mode.REPLACE_STORE) {
       sinks.forEach(sink -> sink.feed().close());
     }
   }
@@ -92,7 +107,9 @@ final class Intake {
     }
     if (bulk != null) {
       RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
-      return commits.commit(bulk, rest, checkedGraphs);
+      return mode == Upload.Mode.REPLACE_STORE
+          ? commits.replaceStore(bulk, rest.homes(), checkedGraphs)
+          : commits.commit(bulk, rest, checkedGraphs);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(
@@ -116,13 +133,15 @@ final class Intake {
 
     @Override
     public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice named) {
-      if (named != null && replacesOneGraph && !named.toTerm().equals(usualGraph)) {
+      if (named != null
+          && (mode == Upload.Mode.PUT || mode == Upload.Mode.REPLACE_GRAPH)
+          && !named.toTerm().equals(usualGraph)) {
         throw new HindsightException(
             ErrorCode.BAD_DATA,
-            "a PUT replaces the one graph %s, and the body names another, %s; POST adds to several"
+            "the request replaces the one graph %s, and the body names another, %s; a plain POST adds to several"
                 .formatted(usualGraph, named.toTerm()));
       }
-      if (named != null && rights.write() != Rights.ALL) {
+      if (named != null && (rights.write() != Rights.ALL || mode == Upload.Mode.REPLACE_STORE)) {
         checkGraph(named.toTerm());
       }
       if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {

@@ -6,10 +6,12 @@ import dev.hindsight.commit.BulkLoad;
 import dev.hindsight.commit.Write;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class Overflow implements AutoCloseable {
   private final Set<Quad> undone = new HashSet<>();
 
   private @Nullable Load load;
+  private long deleted;
+  private long inserted;
 
   private record Load(BulkLoad bulk, BulkLoad.Feed deleter, BulkLoad.Feed inserter) {}
 
@@ -53,6 +57,8 @@ final class Overflow implements AutoCloseable {
       load = new Load(bulk, bulk.deleter(), bulk.inserter());
     }
     Load open = load;
+    deleted += deletes.size();
+    inserted += inserts.size();
     onWorker(
         () -> {
           for (Quad quad : deletes) {
@@ -83,6 +89,8 @@ final class Overflow implements AutoCloseable {
           open.deleter.close();
           open.inserter.close();
         });
+    RequestEvents.note(held, call.exchange());
+    call.exchange().notes().putAll(Map.of("inserted", inserted, "deleted", deleted));
     graphs.addAll(held.clearedGraphs());
     graphs.addAll(held.homes().keySet());
     return commits.commit(open.bulk, held.withoutQuads(), graphs);

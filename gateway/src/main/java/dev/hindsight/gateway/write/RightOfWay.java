@@ -42,11 +42,16 @@ final class RightOfWay implements AutoCloseable {
   private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Its time runs from when this process first saw it, so no clocks need agree. */
-  private record Claim(long owner, long endNanos, Predicate<CommitRecord> overlap) {
+  private record Claim(
+      long owner, long endNanos, boolean graphNames, Predicate<CommitRecord> overlap) {
     static Claim parse(String value) {
       Decoder in = new Decoder(Base64.getDecoder().decode(value));
       in.fixed(); // It tells one claim of an owner from the next.
-      return new Claim(in.fixed(), System.nanoTime() + in.number(), ReadSet.decode(in).overlap());
+      long owner = in.fixed();
+      long endNanos = System.nanoTime() + in.number();
+      ReadSet reads = ReadSet.decode(in);
+      return new Claim(
+          owner, endNanos, reads.entries().contains(ReadSet.GRAPH_NAMES), reads.overlap());
     }
   }
 
@@ -78,6 +83,9 @@ final class RightOfWay implements AutoCloseable {
         && (write == null
             || write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
                 > MOST_COMPARED_QUADS
+            || (claim.graphNames
+                && write.inserts().stream().anyMatch(quad -> catalog.home(quad.graph()) < 0))
+            || (claim.graphNames && !write.homes().isEmpty())
             || claim.overlap.test(outline(write, catalog)));
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -47,6 +48,15 @@ public final class Upload {
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
   private static final int MAX_REJECTS = 100_000;
 
+  /** What the files take the place of. */
+  public enum Mode {
+    ADD,
+    /** One graph. A few statements are an ordinary small write. */
+    PUT,
+    REPLACE_GRAPH,
+    REPLACE_STORE
+  }
+
   private final Call call;
   private final Intake intake;
   private final @Nullable String format;
@@ -73,7 +83,16 @@ public final class Upload {
   public static boolean keepsLabels(Call call) {
     boolean keeps = call.parameters().flag("keep-labels");
     if (keeps) {
-      call.rights().requireAdmin();
+      String name = call.parameters().one("store");
+      Store own = name == null ? null : call.catalog().layout().store(name);
+      // A replacement writes to no other store, so this one's owner may restore it.
+      boolean restoresOwn =
+          own != null
+              && call.parameters().flag("replace")
+              && (call.rights().admin() & own.mask()) != 0;
+      if (!restoresOwn) {
+        call.rights().requireAdmin();
+      }
     }
     return keeps;
   }
@@ -82,24 +101,24 @@ public final class Upload {
    * Reads the body and commits it, and describes what was loaded.
    *
    * @param graph takes the statements that name no graph
-   * @param replace whether that graph is cleared first
+   * @param mode what is cleared first
    */
   public static Map<String, Object> run(
-      Call call, Commits commits, Term graph, boolean replace, @Nullable String base) {
+      Call call, Commits commits, Term graph, Mode mode, @Nullable String base) {
     Exchange exchange = call.exchange();
     boolean deleting = call.parameters().flag("delete");
-    Write rest = Write.of(replace ? List.of(graph) : List.of(), List.of(), List.of());
+    Write rest = Write.of(mode == Mode.ADD ? List.of() : List.of(graph), List.of(), List.of());
     if (call.parameters().one("store") != null && !deleting) {
       rest = rest.withHomes(Map.of(graph, commits.store().name()));
     }
-    Intake intake = new Intake(call, commits, rest, graph, deleting, THREADS);
+    Intake intake = new Intake(call, commits, rest, graph, mode, deleting, THREADS);
     Upload upload = new Upload(call, intake, base, commits.hasKey());
     String name = Objects.requireNonNullElse(call.parameters().one("name"), "the upload");
     String type = exchange.mediaType();
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
     Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
     InputStream body = exchange.stream();
-    try {
+    try (RightOfWay _ = commits.rightOfWay()) {
       Fiber.await(
           CompletableFuture.runAsync(
               () -> {
@@ -135,6 +154,12 @@ public final class Upload {
     boolean particular = byType != null && byType.mediaType().equals(mediaType);
     Syntax syntax =
         format != null ? Syntax.named(format) : particular || byName == null ? byType : byName;
+    if (syntax == null
+        && format == null
+        && (Syntax.isArchive(name) || mediaType.equals("application/zip"))) {
+      // Any will do, since each of its files is read as its own name says.
+      return Syntax.N_QUADS;
+    }
     if (syntax == null) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED_MEDIA_TYPE,

@@ -1,0 +1,55 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.commit.BulkLoad;
+import dev.hindsight.commit.Write;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.wire.Fiber;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/** Gives a store the content that it had at a kept version, as one new write. */
+public final class Rollback {
+  private static final int SHARDS_AT_ONCE = 4;
+
+  private Rollback() {}
+
+  /** Returns the version written. */
+  public static long run(Call call, Commits commits, long version) {
+    Catalog catalog = call.catalog();
+    Store store = commits.store();
+    if (version > catalog.version()) {
+      throw new HindsightException(
+          ErrorCode.NOT_FOUND,
+          "there is no version %d; the newest is %d".formatted(version, catalog.version()));
+    }
+    call.exchange().notes().putAll(Map.of("store", store.name(), "to", version));
+    BulkLoad load = Fiber.await(call.backend().writer().beginLoad(commits.prepare(Write.EMPTY)));
+    try (RightOfWay _ = commits.rightOfWay()) {
+      Queue<Shard> shards = new ConcurrentLinkedQueue<>(catalog.layout().shardsOf(store.id()));
+      Runnable reader =
+          () -> {
+            for (Shard shard = shards.poll(); shard != null; shard = shards.poll()) {
+              load.insertKept(
+                  shard, version, catalog.lastCommit(shard.id()), call.deadline()::check);
+            }
+          };
+      Fiber.await(
+          CompletableFuture.allOf(
+              Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
+                  .limit(SHARDS_AT_ONCE)
+                  .toArray(CompletableFuture<?>[]::new)));
+      return commits.replaceStore(load, Map.of(), Set.of(store.graph()));
+    } finally {
+      load.abort();
+    }
+  }
+}

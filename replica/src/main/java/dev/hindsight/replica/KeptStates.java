@@ -1,0 +1,140 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.Checkpoint;
+import dev.hindsight.storage.ShardStore;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard as it was before each of its last few bulk writes. Each is a folder {@code FROM-TO},
+ * named for the versions at which the shard was so, with hard links to its segments and a copy of
+ * its manifest. Methods block.
+ */
+final class KeptStates {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
+  private static final int MOST_KEPT = 5;
+  private static final Duration LONGEST = Duration.ofDays(7);
+
+  /** With less of the disk free, they go, the oldest first. */
+  private static final double LEAST_FREE_SHARE = 0.05;
+
+  private static final String MANIFEST = "manifest";
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+
+  private record State(Path path, long from, long to) {
+    @Override
+    public String toString() {
+      return from == to ? Long.toString(to) : from + " to " + to;
+    }
+  }
+
+  private final Path folder;
+  private boolean unsynced;
+
+  KeptStates(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Keeps a store as it is, just before a commit. A failure only means that it is not kept. */
+  synchronized void keep(ShardStore store, long commit) {
+    Path draft = folder.resolve("draft");
+    Path kept = folder.resolve(store.appliedVersion() + "-" + (commit - 1));
+    try {
+      if (Files.notExists(kept)) {
+        Folders.delete(draft);
+        Files.createDirectories(draft);
+        try (Checkpoint checkpoint = store.checkpoint()) {
+          link(checkpoint.files(), draft);
+          Files.write(draft.resolve(MANIFEST), checkpoint.manifest());
+        }
+        Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
+        unsynced = true;
+      }
+    } catch (IOException | UncheckedIOException | HindsightException failure) {
+      LOG.warn("The state before version {} is not kept: {}", commit, failure.getMessage());
+    }
+  }
+
+  private static void link(List<Path> files, Path into) throws IOException {
+    for (Path file : files) {
+      Files.createLink(into.resolve(file.getFileName()), file);
+    }
+  }
+
+  /** Makes a folder that opens as the store at a version, and says whether that is kept. */
+  boolean install(long version, Path into) throws IOException {
+    byte[] manifest;
+    synchronized (this) {
+      State state =
+          states().stream()
+              .filter(each -> each.from <= version && version <= each.to)
+              .findAny()
+              .orElse(null);
+      if (state == null) {
+        return false;
+      }
+      manifest = Files.readAllBytes(state.path.resolve(MANIFEST));
+      link(
+          Folders.list(state.path).stream().filter(file -> !file.endsWith(MANIFEST)).toList(),
+          Files.createDirectories(into));
+    }
+    ShardStore.install(into, manifest);
+    return true;
+  }
+
+  /** The versions, for a message. */
+  synchronized String describe() throws IOException {
+    List<State> states = states();
+    return states.isEmpty()
+        ? "none"
+        : states.stream().map(State::toString).collect(Collectors.joining(", "));
+  }
+
+  /** Makes new ones durable, which would hold up their commits, and deletes those past a limit. */
+  synchronized void maintain() throws IOException {
+    List<State> states = states();
+    for (int i = 0; i < states.size(); i++) {
+      Path path = states.get(i).path;
+      File disk = path.toFile();
+      if (states.size() - i > MOST_KEPT
+          || Files.getLastModifiedTime(path).toInstant().plus(LONGEST).isBefore(Instant.now())
+          || disk.getUsableSpace() < LEAST_FREE_SHARE * (double) disk.getTotalSpace()) {
+        Folders.delete(path);
+      } else if (unsynced && Files.exists(path.resolve(MANIFEST))) {
+        for (Path part : List.of(path.resolve(MANIFEST), path, folder, folder.resolve(".."))) {
+          Folders.sync(part);
+        }
+      }
+    }
+    unsynced = false;
+  }
+
+  /** The oldest first. */
+  private List<State> states() throws IOException {
+    List<State> states = new ArrayList<>();
+    for (Path path : Files.isDirectory(folder) ? Folders.list(folder) : List.<Path>of()) {
+      Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
+      if (name.matches()) {
+        states.add(new State(path, Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+      }
+    }
+    states.sort(Comparator.comparingLong(State::to));
+    return states;
+  }
+}
