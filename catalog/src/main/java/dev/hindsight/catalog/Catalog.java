@@ -190,6 +190,11 @@ public final class Catalog {
     for (int shard = lastCommits.length; shard < newLastCommits.length; shard++) {
       newLastCommits[shard] = next.shard(shard).bornVersion();
     }
+    for (Shard shard : layout.shards()) {
+      if (!shard.isDropped() && next.shard(shard.id()).isDropped()) {
+        newLastCommits[shard.id()] = newVersion;
+      }
+    }
     Homes newHomes = homes;
     for (Store store : next.stores()) {
       newHomes = assigned(newHomes, store.graph(), store, next);

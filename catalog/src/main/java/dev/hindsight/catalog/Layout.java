@@ -71,15 +71,6 @@ public final class Layout {
     return !shardsOf(store.id()).isEmpty();
   }
 
-  /** Whether some store has been dropped since an earlier layout, even if it was added again. */
-  public boolean hasDroppedSince(Layout earlier) {
-    return epoch != earlier.epoch && droppedShards() != earlier.droppedShards();
-  }
-
-  private long droppedShards() {
-    return shards.stream().filter(shard -> shard.voters().isEmpty()).count();
-  }
-
   /** The mask of all stores. */
   public long allStores() {
     return stores.isEmpty() ? 0 : -1L >>> (Long.SIZE - stores.size());

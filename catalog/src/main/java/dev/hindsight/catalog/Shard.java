@@ -44,6 +44,11 @@ public record Shard(
     return keyOf(subjectHash) >= fromKey && keyOf(subjectHash) < toKey;
   }
 
+  /** Whether its store was dropped. That counts as its last commit. */
+  public boolean isDropped() {
+    return voters.isEmpty();
+  }
+
   public int majority() {
     return voters.size() / 2 + 1;
   }

@@ -121,9 +121,7 @@ final class Copy {
 
   synchronized void jumped(Catalog to) {
     if (!Position.of(heard).leadsTo(to)) {
-      end("the ledger was rebuilt");
-    } else if (to.layout().hasDroppedSince(heard.layout())) {
-      end("a store was dropped");
+      end("the ledger was rebuilt, or a store dropped");
     }
     if (ended) {
       return;

@@ -22,11 +22,16 @@ record Position(long version, long[] lastCommits) {
     return new Position(catalog.version(), lastCommits);
   }
 
-  /** Whether a catalog can come after this point in one history. */
+  /**
+   * Whether a catalog can come after this point in one history, by commits that can still be
+   * fetched.
+   */
   boolean leadsTo(Catalog later) {
     return later.version() >= version
         && later.version() - version <= LONGEST_JUMP
         && later.layout().shards().size() >= lastCommits.length
+        && later.layout().shards().stream()
+            .noneMatch(shard -> shard.isDropped() && later.lastCommit(shard.id()) > version)
         && IntStream.range(0, lastCommits.length)
             .allMatch(
                 shard ->
