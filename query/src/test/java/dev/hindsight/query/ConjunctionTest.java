@@ -108,7 +108,7 @@ class ConjunctionTest {
 
   @Test
   void aShapeThatGainsNothingFromLookingAheadSoonStops() {
-    String star = ":ann :reads ?b . ?p :reads ?b . ?p :hears :annSong1 . ?p :name ?n";
+    String star = "?p :name :annName . ?p :reads ?b . ?b :genre ?g";
     long plain = run(star, 1 << 30).reads;
 
     assertTrue(run(star, 8).reads > plain);
