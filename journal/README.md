@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | The reference point | [first-complete](first-complete.md) |
 | Writes | [commit protocol](commit-protocol.md), [snapshot reads](snapshot-reads.md), [suspect starts](suspect-starts.md), [the ledger under load](ledger-under-load.md), [its leader](ledger-leader.md), [rebuilding it](rebuild.md), [storage layout](storage-layout.md), [checked reads](checked-reads.md), [prepared loads](prepared-loads.md), [the cost of writes](write-cost.md), [backup](backup.md) |
+| Serving copies | [the copy](serving-copies.md): one merged store in each gateway, in which each store lags alone |
 | Queries | [shapes](shapes.md), [execution](execution.md), [round trips](round-trips.md), [source selection and the result cache](source-selection.md), [pushdown](pushdown.md), [EXISTS](exists-substitution.md), [text in and out](text-in-and-out.md) |
 | Learning | [predictor](predictor.md), [statistics log](statistics-log.md), [guard](guard.md) |
 | Load | [admission](admission.md), [time slicing](time-slicing.md), [lost copies](lost-copies.md), [transport](transport.md), [process sizing](process-sizing.md), [sharing cores](cores.md), [scale](scale.md) |
