@@ -126,6 +126,8 @@ final class Base {
               .toList();
       List<Path> files = answered.stream().flatMap(store -> store.files.stream()).toList();
       long extractBytes = bytesOf(files);
+      // A merge's tables and pages take about as much memory as its inputs.
+      room.makeFor(copy, extractBytes);
       List<Path> merged =
           files.size() <= 1
               ? files

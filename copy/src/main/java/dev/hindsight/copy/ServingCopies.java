@@ -136,6 +136,9 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       Path folder) {
     ServingCopies copies =
         new ServingCopies(network, ledger, gateways, settings, placement, folder);
+    if (settings.limitBytes() > 0) {
+      ShardStore.expectResident();
+    }
     network.serve(Service.COPY, copies::handle);
     ledger.listen(copies);
     copies.timer.scheduleWithFixedDelay(

@@ -32,7 +32,14 @@ final class SegmentMemory {
           NativeMemory.allocate(Math.max(HEAP_BYTES, budget()), Arena.global()),
           bytes -> bytes <= roomForPages());
 
+  private static volatile boolean spareIsPromised;
+
   private SegmentMemory() {}
+
+  /** From now on the machine's spare memory is left to a serving copy that may come. */
+  static void leaveSpareMemory() {
+    spareIsPromised = true;
+  }
 
   static long budget() {
     return Long.getLong(BUDGET_MIB, (HEAP_BYTES / 2) >> 20) << 20;
@@ -95,7 +102,7 @@ final class SegmentMemory {
   }
 
   private static boolean mayUseSpareMemory() {
-    return Long.getLong(BUDGET_MIB) == null;
+    return !spareIsPromised && Long.getLong(BUDGET_MIB) == null;
   }
 
   private static long headroom() {

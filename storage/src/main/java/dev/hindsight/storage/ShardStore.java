@@ -55,6 +55,11 @@ public final class ShardStore implements AutoCloseable {
     return open(directory, Residence.RESIDENT);
   }
 
+  /** Keeps this process's other stores within their budget, so that a resident one has room. */
+  public static void expectResident() {
+    SegmentMemory.leaveSpareMemory();
+  }
+
   private static ShardStore open(Path directory, Residence residence) {
     List<Segment> segments = new ArrayList<>();
     try {

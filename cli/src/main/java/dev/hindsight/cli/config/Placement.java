@@ -51,6 +51,12 @@ public final class Placement {
 
   private static final int RELAYS_ON_MEMBERS = 3;
 
+  /**
+   * With this many, so have replicas and planners, on up to one machine in five. The gateways'
+   * memory then all goes to serving copies. See journal/layouts.md.
+   */
+  private static final int LEAST_FOR_STORE_MACHINES = 40;
+
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;
 
@@ -73,8 +79,14 @@ public final class Placement {
     int ledgers = room < 3 ? 1 : (room >= 5 && (tls || topology.replicas() >= 5)) ? 5 : 3;
     ledgers = or(topology.ledgers(), ledgers);
     boolean apart = tls && topology.gateways() == null && room >= LEAST_FOR_OWN_MACHINES;
+    int storeMachines =
+        apart && room >= LEAST_FOR_STORE_MACHINES
+            ? Math.max(topology.replicas(), Math.min(room / 5, 12 + room / 20))
+            : 0;
     int gateways =
-        or(topology.gateways(), !tls ? Math.min(2, room) : apart ? room - ledgers : room);
+        or(
+            topology.gateways(),
+            !tls ? Math.min(2, room) : apart ? room - ledgers - storeMachines : room);
     int relays = or(topology.relays(), RelayTree.sizeFor(gateways));
     placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
     placement.spread(Role.LEDGER, ledgers);
@@ -88,7 +100,9 @@ public final class Placement {
     }
     if (apart) {
       placement.slots.stream()
-          .filter(slot -> !slot.roles.contains(Role.GATEWAY))
+          .filter(
+              slot ->
+                  storeMachines > 0 ? !slot.roles.isEmpty() : !slot.roles.contains(Role.GATEWAY))
           .forEach(slot -> slot.load = Integer.MAX_VALUE / 2);
     }
     placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));

@@ -58,8 +58,11 @@ public final class Node {
   /** A replica's data lies outside its heap, and needs the room that garbage would take. */
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
 
-  /** Of a machine's memory, for the serving copies on it. Its heaps may take half. */
-  private static final double COPY_SHARE = 0.4;
+  /** Of a machine's memory, for the serving copies on it. A gateway's heap takes up to 30%. */
+  private static final double COPY_SHARE = 0.55;
+
+  /** The same beside a replica, whose segments take half as much as the heap, and more to merge. */
+  private static final double COPY_SHARE_BESIDE_REPLICA = 0.4;
 
   /** The same in a local cluster, where one machine holds every other node too. */
   private static final double LOCAL_COPY_SHARE = 0.25;
@@ -280,7 +283,11 @@ public final class Node {
         config.nodesWith(Role.GATEWAY).stream()
             .filter(node -> node.httpAddress().host().equals(self.httpAddress().host()))
             .count();
-    return (long) (total * (config.tls() ? COPY_SHARE : LOCAL_COPY_SHARE) / here);
+    double share =
+        !config.tls()
+            ? LOCAL_COPY_SHARE
+            : self.has(Role.REPLICA) ? COPY_SHARE_BESIDE_REPLICA : COPY_SHARE;
+    return (long) (total * share / here);
   }
 
   private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {
