@@ -89,9 +89,9 @@ final class ConjunctionOperator implements Operator {
         run.count(leg.counter(), rows.size(), 0);
         Operator operator = members.operators[leg.member()];
         if (!(operator instanceof MatchOperator pattern)) {
-          return operator.run(run, rows, this);
+          return operator.run(run, rows, output -> accept(output.without(leg.dead())));
         }
-        int done = pattern.join(run, rows, leg.needsOneMatch(), allowance, this, this);
+        int done = pattern.join(run, rows, leg.needsOneMatch(), leg.dead(), allowance, this, this);
         if (done == MatchOperator.STOPPED || restart != null) {
           return false;
         }
@@ -110,8 +110,7 @@ final class ConjunctionOperator implements Operator {
       public boolean accept(Batch output) {
         run.count(leg.counter(), 0, output.size());
         run.passed(output.size());
-        return restart == null
-            && follow(leg.next(), leg.dead().length == 0 ? output : output.without(leg.dead()));
+        return restart == null && follow(leg.next(), output);
       }
 
       @Override

@@ -26,6 +26,8 @@ final class MatchOperator implements Operator {
     long exceeded(int row, long ofRow, long inAll);
   }
 
+  private static final int[] NONE_DEAD = {};
+
   private final Plan.Match plan;
   private final List<Operand> operands;
   private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
@@ -52,74 +54,88 @@ final class MatchOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    return join((ShardRun) run, input, plan.firstOnly(), 0, null, sink) != STOPPED;
+    return join((ShardRun) run, input, plan.firstOnly(), NONE_DEAD, 0, null, sink) != STOPPED;
   }
 
-  /** Returns how many input rows it has joined, or {@link #STOPPED}. */
+  /**
+   * Returns how many input rows it has joined, or {@link #STOPPED}.
+   *
+   * @param dead slots that nothing reads afterwards
+   */
   int join(
       ShardRun run,
       Batch input,
       boolean oneIsEnough,
+      int[] dead,
       long allowance,
       @Nullable Watch watch,
       Sink sink) {
-    ShardView.Cursor cursor = run.cursor();
+    ShardView.Cursor cursor = byObject ? run.cursor() : run.borrowCursor();
     if (byObject) {
       cursor.preferObjectOrder();
     }
     int[] ids = constants(run);
-    boolean firstOnly = oneIsEnough && !repeatsVariable;
-    int capacity = Math.min(run.batchRows(), Math.max(32, 2 * input.size()));
-    int[][] found = grow(new int[PLACES][], capacity);
-    int[] origins = new int[capacity];
-    int count = 0;
-    long allowed = allowance;
+    int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
+    Matches matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+    long allowed = watch == null ? Long.MAX_VALUE : allowance;
     long expected = 0;
+    // The matches of the last row, while all of them are at hand.
+    int last = Integer.MAX_VALUE;
     int row = 0;
     for (; row < input.size(); row++) {
       if (row % ShardRun.WARMED == 0) {
         warm(run, input, ids[1], row);
       }
-      for (int place = 0; place < PLACES; place++) {
-        if (slots[place] != NO_SLOT) {
-          ids[place] = input.value(slots[place], row);
-        }
+      if (!takeKeys(input, row, ids) && last < matches.room() && expected + last <= allowed) {
+        matches.repeat(row, last);
+        expected += last;
+        continue;
       }
-      boolean more = run.seek(cursor, ids, isNamed());
-      if (more && (watch != null || run.announces())) {
-        long matches = firstOnly ? Math.min(1, cursor.estimate()) : cursor.estimate();
-        expected += matches;
+      last = 0;
+      if (!run.seek(cursor, ids, isNamed())) {
+        continue;
+      }
+      if (watch != null || run.announces()) {
+        long ofRow = Math.min(most == 1 ? 1 : Long.MAX_VALUE, cursor.estimate());
+        expected += ofRow;
         if (watch != null && expected > allowed) {
-          allowed = watch.exceeded(row, matches, expected);
+          allowed = watch.exceeded(row, ofRow, expected);
           if (allowed < 0) {
             break;
           }
         }
         if (run.announces()) {
-          run.expect(expected, (expected - matches) * (input.size() - 1 - row) / Math.max(1, row));
+          run.expect(expected, (expected - ofRow) * (input.size() - 1 - row) / Math.max(1, row));
         }
       }
-      while (more) {
-        int room = firstOnly ? 1 : capacity - count;
-        int read = cursor.next(found[0], found[1], found[2], found[3], count, count + room);
-        Arrays.fill(origins, count, count + read, row);
-        count += read;
-        run.scanned(read);
-        more = read == room && !firstOnly;
-        if (count == capacity && capacity < run.batchRows()) {
-          capacity = Math.min(run.batchRows(), 4 * capacity);
-          found = grow(found, capacity);
-          origins = Arrays.copyOf(origins, capacity);
-        } else if (count == capacity) {
-          if (!output(input, origins, found, count).pushTo(sink)) {
-            return STOPPED;
-          }
-          found = grow(new int[PLACES][], capacity);
-          count = 0;
+      last = matches.read(cursor, row, most);
+      run.scanned(last);
+      while (matches.room() == 0) {
+        if (!matches.take().pushTo(sink)) {
+          return STOPPED;
         }
+        last = Integer.MAX_VALUE;
+        matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+        run.scanned(most == 1 ? 0 : matches.read(cursor, row, most));
       }
     }
-    return count == 0 || output(input, origins, found, count).pushTo(sink) ? row : STOPPED;
+    if (!byObject) {
+      run.giveBack(cursor);
+    }
+    return matches.count() == 0 || matches.take().pushTo(sink) ? row : STOPPED;
+  }
+
+  /** Puts a row's values into the pattern, and returns whether any has changed. */
+  private boolean takeKeys(Batch input, int row, int[] ids) {
+    boolean changed = false;
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT) {
+        int id = input.value(slots[place], row);
+        changed |= id != ids[place];
+        ids[place] = id;
+      }
+    }
+    return changed;
   }
 
   /** The slot in a place, or {@link #NO_SLOT}. */
@@ -163,34 +179,5 @@ final class MatchOperator implements Operator {
       ids[place] = run.constant(operands.get(place));
     }
     return ids;
-  }
-
-  private int[][] grow(int[][] found, int capacity) {
-    for (int place = 0; place < PLACES; place++) {
-      if (slots[place] != NO_SLOT) {
-        found[place] =
-            found[place] == null ? new int[capacity] : Arrays.copyOf(found[place], capacity);
-      }
-    }
-    return found;
-  }
-
-  private Batch output(Batch input, int[] origins, int[][] found, int count) {
-    Batch output = input.select(origins, count);
-    for (int place = 0; place < PLACES; place++) {
-      if (slots[place] != NO_SLOT) {
-        output.columns()[slots[place]] = found[place];
-      }
-    }
-    return repeatsVariable ? output.where(row -> agrees(output, found, row)) : output;
-  }
-
-  private boolean agrees(Batch output, int[][] found, int row) {
-    for (int place = 0; place < PLACES; place++) {
-      if (slots[place] != NO_SLOT && found[place][row] != output.value(slots[place], row)) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -35,6 +35,7 @@ public abstract class ShardRun extends Run implements Terms {
   private @Nullable TermTable strangers;
 
   private long quietEntries = Long.MAX_VALUE;
+  private ShardView.@Nullable Cursor spareCursor;
   private long probes;
   private long entries;
 
@@ -149,6 +150,17 @@ public abstract class ShardRun extends Run implements Terms {
     ShardView.Cursor cursor = view.cursor();
     cursor.pauseWith(this::checkpoint);
     return cursor;
+  }
+
+  /** The same, for use until it is given back. One after the other, a run's patterns share one. */
+  final ShardView.Cursor borrowCursor() {
+    ShardView.Cursor cursor = spareCursor == null ? cursor() : spareCursor;
+    spareCursor = null;
+    return cursor;
+  }
+
+  final void giveBack(ShardView.Cursor cursor) {
+    spareCursor = cursor;
   }
 
   /** Positions a cursor, or returns false if nothing can match. */

@@ -135,7 +135,7 @@ public final class Table {
     return index;
   }
 
-  private static boolean anyUnbound(int[] column, int count) {
+  static boolean anyUnbound(int[] column, int count) {
     for (int row = 0; row < count; row++) {
       if (column[row] == Terms.UNBOUND) {
         return true;
