@@ -167,25 +167,32 @@ final class Base {
 
   private CompletableFuture<List<Path>> extract(
       Catalog catalog, int store, Path folder, AtomicLong own, AtomicLong total) {
+    List<Shard> shards =
+        catalog.layout().shardsOf(store).stream()
+            .filter(shard -> catalog.lastCommit(shard.id()) > 0)
+            .toList();
+    AtomicLong offers = new AtomicLong();
     LongConsumer checkSize =
         bytes -> {
-          room.measured(catalog, copy.scope, store, own.addAndGet(bytes));
+          room.measured(
+              catalog,
+              copy.scope,
+              store,
+              own.addAndGet(bytes) * shards.size() / offers.incrementAndGet());
           if (Sizes.leastMerged(total.addAndGet(bytes)) > room.limitBytes()) {
             copy.end("it does not fit");
           }
         };
     CompletableFuture<List<Path>> all = CompletableFuture.completedFuture(List.of());
-    for (Shard shard : catalog.layout().shardsOf(store)) {
-      if (catalog.lastCommit(shard.id()) > 0) {
-        all =
-            all.thenCombine(
-                Background.call(
-                    threads,
-                    () ->
-                        replicas.extract(
-                            catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
-                (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-      }
+    for (Shard shard : shards) {
+      all =
+          all.thenCombine(
+              Background.call(
+                  threads,
+                  () ->
+                      replicas.extract(
+                          catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
+              (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     }
     return all;
   }

@@ -8,21 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Estimates the memory that a scope takes from the catalog's counts, and learns from each build by
  * how much a store's real bytes stretch that. For any thread.
  */
 public final class Sizes {
-  // Fitted to extracts: see journal/placement.md. Dictionaries take more than the rows do.
-  private static final double BYTES_PER_TRIPLE = 4.4;
-  private static final double BYTES_PER_SUBJECT = 4.1;
-  private static final double BYTES_PER_LITERAL = 23.6;
-  private static final double BYTES_PER_OTHER_OBJECT = 15.6;
+  // Fitted to extracts (see journal/placement.md), and scaled to merged copies.
+  // Dictionaries take more than the rows do.
+  private static final double BYTES_PER_TRIPLE = 4.2;
+  private static final double BYTES_PER_SUBJECT = 3.9;
+  private static final double BYTES_PER_LITERAL = 22.4;
+  private static final double BYTES_PER_OTHER_OBJECT = 14.8;
 
   private static final int LITERALS = Term.string("").namespace();
 
-  /** A smaller extract is mostly the fixed parts of its file. */
+  /** A smaller extract is mostly the fixed parts of its file, and says little. */
   private static final long LEAST_TELLING_BYTES = 64 << 10;
 
   /** A merged copy's bytes over its extracts', each of which has a dictionary of its own. */
@@ -30,8 +32,23 @@ public final class Sizes {
 
   private static final double BEST_MERGING = 0.8;
 
-  private final Map<Integer, Double> stretches = new HashMap<>();
-  private final Map<Integer, Double> lastBuild = new HashMap<>();
+  /** The estimated and the real bytes of some of a store. */
+  public record Measure(double estimated, double real) {
+    public static final Measure NONE = new Measure(0, 0);
+
+    public Measure plus(Measure other) {
+      return new Measure(estimated + other.estimated, real + other.real);
+    }
+
+    /** The real bytes for each estimated one. It is near 1 while they are few. */
+    public double stretch() {
+      return (real + LEAST_TELLING_BYTES) / (estimated + LEAST_TELLING_BYTES);
+    }
+  }
+
+  /** By store, from the last build. Real bytes are those of extracts. */
+  private final Map<Integer, Measure> lastBuild = new HashMap<>();
+
   private double merging = USUAL_MERGING;
   private Scope measuredScope = Scope.NOTHING;
 
@@ -53,7 +70,7 @@ public final class Sizes {
   }
 
   public synchronized long bytes(Catalog catalog, Scope scope) {
-    return bytes(catalog, scope, store -> merging * stretches.getOrDefault(store, 1.0));
+    return bytes(catalog, scope, store -> measure(store).stretch());
   }
 
   /** The scope that was last built from extracts. */
@@ -61,11 +78,15 @@ public final class Sizes {
     return measuredScope;
   }
 
-  /** For each store, the real bytes in that build over their estimate, or 0. */
-  public synchronized List<Double> stretches(Catalog catalog) {
-    return catalog.layout().stores().stream()
-        .map(store -> merging * lastBuild.getOrDefault(store.id(), 0.0))
-        .toList();
+  /** What that build measured, by the id of each store. */
+  public synchronized List<Measure> measures() {
+    int stores = lastBuild.keySet().stream().mapToInt(store -> store + 1).max().orElse(0);
+    return IntStream.range(0, stores).mapToObj(this::measure).toList();
+  }
+
+  private Measure measure(int store) {
+    Measure extracts = lastBuild.getOrDefault(store, Measure.NONE);
+    return new Measure(extracts.estimated, merging * extracts.real);
   }
 
   /** The least that extracts of so many bytes can merge into. */
@@ -85,11 +106,7 @@ public final class Sizes {
       measuredScope = scope;
       lastBuild.clear();
     }
-    if (bytes >= LEAST_TELLING_BYTES) {
-      double stretch = bytes / Math.max(1, estimate(catalog, scope, store));
-      stretches.put(store, stretch);
-      lastBuild.put(store, stretch);
-    }
+    lastBuild.put(store, new Measure(estimate(catalog, scope, store), (double) bytes));
   }
 
   private static double estimate(Catalog catalog, Scope scope, int store) {

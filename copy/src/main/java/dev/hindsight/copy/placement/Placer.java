@@ -24,6 +24,9 @@ final class Placer {
   /** A group past this share of the limit is packed anew before its holders have to drop it. */
   private static final double OUTGROWN = 0.97;
 
+  /** Groups miss their estimates by about this much, which the spare room absorbs. */
+  private static final double USUAL_OVERRUN = 1.08;
+
   /** A gateway that is silent for fewer rounds is only paused or restarting. */
   static final int ROUNDS_UNTIL_GONE = 36;
 
@@ -100,8 +103,7 @@ final class Placer {
     List<Scope> sound =
         seated.stream()
             .map(Group::scope)
-            .filter(
-                scope -> pieces.mayCopy(scope) && bytes(scope, catalog, pieces) <= OUTGROWN * limit)
+            .filter(scope -> pieces.mayCopy(scope) && bytes(scope, catalog) <= OUTGROWN * limit)
             .toList();
     String fault = fault(seated, sound, seating);
 
@@ -113,7 +115,9 @@ final class Placer {
     remember(latest);
     Search search = new Search(new Workload(history, pieces), seating, seated);
     if (fault != null || isSearchDue(search)) {
-      long room = (long) (FILLED * limit / calibration.overrun(seated, catalog, pieces));
+      long room =
+          (long)
+              (FILLED * limit * Math.min(1, USUAL_OVERRUN / calibration.overrun(seated, catalog)));
       List<Group> best = search.best(sound, room);
       proposal = search.isWorthChangingTo(best) ? best : null;
       searchedCost = search.presentCost();
@@ -162,13 +166,13 @@ final class Placer {
     return requireNonNull(reports.get(gateway));
   }
 
-  private long bytes(Scope scope, Catalog catalog, Pieces pieces) {
+  private long bytes(Scope scope, Catalog catalog) {
     long print = Report.print(scope);
     return reports.values().stream()
         .filter(report -> report.held() == print)
         .mapToLong(Report::bytes)
         .min()
-        .orElseGet(() -> calibration.bytes(scope, catalog, pieces));
+        .orElseGet(() -> calibration.bytes(scope, catalog));
   }
 
   /** Why the present groups cannot stay as they are, whatever the queries. */

@@ -1,6 +1,7 @@
 package dev.hindsight.copy.placement;
 
 import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
@@ -14,7 +15,7 @@ import java.util.List;
  * @param held the {@linkplain #print print} of the scope in service
  * @param bytes what that takes
  * @param measured the print of the scope that it last built from extracts
- * @param stretches for each store, the bytes of that build over their estimate, or 0
+ * @param measures what that build measured, by store
  * @param answers how many came from where, by the ordinal of {@code Served}
  */
 public record Report(
@@ -25,7 +26,7 @@ public record Report(
     long bytes,
     boolean building,
     long measured,
-    List<Double> stretches,
+    List<Sizes.Measure> measures,
     List<Long> answers,
     String reason) {
 
@@ -43,7 +44,7 @@ public record Report(
         .number(bytes)
         .bool(building)
         .fixed(measured)
-        .list(stretches, Encoder::real)
+        .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
         .list(answers, Encoder::number)
         .string(reason);
   }
@@ -57,7 +58,7 @@ public record Report(
         in.number(),
         in.bool(),
         in.fixed(),
-        in.list(Decoder::real),
+        in.list(_ -> new Sizes.Measure(in.real(), in.real())),
         in.list(Decoder::number),
         in.string());
   }

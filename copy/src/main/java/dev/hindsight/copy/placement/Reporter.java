@@ -113,7 +113,7 @@ public final class Reporter {
         status.bytes(),
         status.building() != null,
         Report.print(sizes.measuredScope()),
-        sizes.stretches(catalog),
+        sizes.measures(),
         answers.get(),
         status.reason());
   }

@@ -25,6 +25,9 @@ final class Search {
 
   private static final double SAVING_PER_GROUP = 0.005;
 
+  /** A saving counts only as far as it is beyond chance. */
+  private static final double STANDARD_ERRORS = 2;
+
   private record Sketch(List<Scope> scopes, int[] seats, double cost) {}
 
   private final Workload workload;
@@ -44,7 +47,12 @@ final class Search {
   boolean isWorthChangingTo(List<Group> groups) {
     int[] seats = seatsOf(groups);
     List<Scope> scopes = groups.stream().map(Group::scope).toList();
-    return withChange(split(scopes).cost(seats), scopes, seats) < presentCost();
+    double noise =
+        workload.noise(
+            scopes.stream().map(pieces::of).toList(),
+            present.stream().map(group -> pieces.of(group.scope())).toList());
+    return withChange(split(scopes).cost(seats), scopes, seats) + STANDARD_ERRORS * noise
+        < presentCost();
   }
 
   double presentCost() {

@@ -102,11 +102,12 @@ final class Workload {
   }
 
   final Pieces pieces;
+  private final double queries;
   final List<Need> needs = new ArrayList<>();
 
   Workload(Traffic traffic, Pieces pieces) {
     this.pieces = pieces;
-    double total = traffic.queries();
+    queries = traffic.queries();
     traffic
         .seen()
         .forEach(
@@ -114,8 +115,21 @@ final class Workload {
                 needs.add(
                     new Need(
                         pieces.of(scope).stream().toArray(),
-                        seen.queries() / total,
+                        seen.queries() / queries,
                         pieces.mayCopy(scope))));
+  }
+
+  /** The standard error of the difference in cost between two sets of groups, by chance alone. */
+  double noise(List<BitSet> some, List<BitSet> others) {
+    double differing =
+        needs.stream()
+            .filter(
+                need ->
+                    some.stream().anyMatch(need::isCoveredBy)
+                        != others.stream().anyMatch(need::isCoveredBy))
+            .mapToDouble(Need::share)
+            .sum();
+    return STORES_COST * Math.sqrt(differing / queries);
   }
 
   Split split(List<BitSet> groups) {

@@ -47,7 +47,7 @@ class PlacerTest {
           0,
           PREDICATES);
   private long limit = 12 * bytes(scope(0));
-  private double stretch;
+  private Sizes.Measure measure = Sizes.Measure.NONE;
   private Placer placer = new Placer(ZONES);
   private Groups groups = Groups.NONE;
 
@@ -105,7 +105,7 @@ class PlacerTest {
                 0,
                 false,
                 0,
-                List.of(stretch),
+                List.of(measure),
                 List.of(),
                 ""));
       }
@@ -252,7 +252,7 @@ class PlacerTest {
     rounds(1, 1, 9, 17);
     assertTrue(groups.wanted().stream().allMatch(group -> bytes(group.scope()) <= limit * 0.97));
 
-    stretch = 2;
+    measure = new Sizes.Measure(1e12, 2e12);
     rounds(1, 1, 9, 17);
     assertFalse(groups.wanted().isEmpty());
     assertTrue(groups.wanted().stream().allMatch(group -> 2 * bytes(group.scope()) <= limit));
