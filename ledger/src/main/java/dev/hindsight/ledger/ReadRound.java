@@ -41,6 +41,8 @@ final class ReadRound {
   /** Retries are counted, not timed, so that a pause of this process fails nothing. */
   private static final int RETRIES = 100;
 
+  private static final int FIRST_CATALOG_RETRIES = 400;
+
   private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
   private final Members members;
@@ -83,7 +85,10 @@ final class ReadRound {
   }
 
   private void retry(int left) {
-    if (left == 0) {
+    // A first catalog of very many names takes seconds to send. The calls have a limit of their
+    // own.
+    boolean fetching = copy.version() < 0 && awaited.size() >= members.majority();
+    if (left <= (fetching ? -FIRST_CATALOG_RETRIES : 0)) {
       result.completeExceptionally(
           new HindsightException(
               ErrorCode.LEDGER_UNREACHABLE,

@@ -173,9 +173,11 @@ record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Opera
   @Override
   public boolean run(Run run, Batch unit, Sink sink) {
     prefetch(run, unit);
-    long[] found = tallies.stream().mapToLong(tally -> counted(run, unit, tally.counts)).toArray();
+    // First, since the counts have their snapshots open, and replicas keep others only for a while.
+    long[] found =
+        tallies.stream().mapToLong(tally -> rowsOf(run, unit, tally.remainder)).toArray();
     for (int i = 0; i < found.length; i++) {
-      found[i] += rowsOf(run, unit, tallies.get(i).remainder);
+      found[i] += counted(run, unit, tallies.get(i).counts);
     }
     long[] totals = keys.length == 0 ? new long[] {Arrays.stream(found).sum()} : found;
     int[][] columns = new int[unit.columns().length][];

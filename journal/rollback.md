@@ -1,0 +1,18 @@
+# Rolling back, and dropping, a store
+
+| Option | |
+|---|---|
+| Export before each bulk write | It doubles every load's time, and gateways keep nothing durable |
+| Keep old versions readable in the store | Merges could drop nothing, and every read would pay |
+| Swap the old files back in | Instant, but serving copies, mirrors and replicas that lack the files would each need a new kind of commit |
+| **Keep hard links, and load them again** | Chosen. A rollback is a clear and a load, which everything that follows commits already understands. |
+
+Only the last was built. A bulk write reaches every shard of its store with one byte of marking, so all keep the same version. Keeping costs that commit one flush.
+The rows travel on worker threads. The query path would have needed no new message, but gives long work a tenth of a loop.
+
+Rolling back 10 million triples took 107 s on three cores that also ran three replicas, a serving copy's build and a compiler, where loading them had taken 28 to 36 s. The aim of a minute was not shown.
+
+A replacement clears the graphs that its snapshot knows, and conflicts with any new one, or a write that made a graph would survive in part. Its files stay prepared, so another attempt is cheap.
+
+`drop-store` is a change of layout and not a clear, so it works when the store's nodes are dead. Graphs never change their home, on which serving copies rely, so the names stay with the store's id.
+The first version ended only running copies; one that was on disk meanwhile would have served the dropped rows again. The drop now counts as its shards' last commit, which no copy can fetch.
