@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Neighbouring segments of a stack as one. Dictionaries are sorted, so merging them keeps each
@@ -56,6 +57,9 @@ final class Merge implements SegmentWriter.Content {
     /** The ordinals of the wanted predicates, ascending. */
     final int[] predicates;
 
+    /** The terms that their rows use; null if all predicates are wanted. */
+    final @Nullable BitSet terms;
+
     int nextPredicate;
     long predicateAndKey;
     long valueAndGraph;
@@ -78,6 +82,23 @@ final class Merge implements SegmentWriter.Content {
                     return wanted.test(term.toTerm());
                   })
               .toArray();
+      terms = predicates.length == segment.forward.parts.length ? null : termsOfRows();
+    }
+
+    /** Reading a term costs several times as much as reading a row, so it pays to read few. */
+    private BitSet termsOfRows() {
+      BitSet used = new BitSet(segment.termCount() + 1);
+      Arrays.stream(segment.graphOrdinals).forEach(used::set);
+      for (int predicate : predicates) {
+        used.set(predicate);
+        for (Adjacency index : List.of(segment.forward, segment.backward)) {
+          Adjacency.Part part = index.parts[index.findPart(predicate)];
+          for (int key = part.firstKey(); key < part.endKey(); key++, step()) {
+            used.set(index.keys.get(key));
+          }
+        }
+      }
+      return used;
     }
 
     boolean nextRow(boolean backward) {
@@ -175,7 +196,8 @@ final class Merge implements SegmentWriter.Content {
   }
 
   private TermUnion union() {
-    return new TermUnion(sources.stream().map(source -> source.segment).toList());
+    return new TermUnion(
+        sources.stream().map(source -> source.segment).toList(), place -> sources.get(place).terms);
   }
 
   private void step() {

@@ -2,24 +2,30 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Walks the dictionaries of several segments in order. Equal terms come oldest segment first. */
 final class TermUnion {
   private static final class Source {
     final Segment segment;
     final int index;
+    final @Nullable BitSet wanted;
     final Slice term = new Slice();
     int ordinal;
 
-    Source(Segment segment, int index) {
+    Source(Segment segment, int index, @Nullable BitSet wanted) {
+      this.wanted = wanted;
       this.segment = segment;
       this.index = index;
     }
 
     boolean advance() {
-      if (++ordinal > segment.termCount()) {
+      ordinal = wanted == null ? ordinal + 1 : wanted.nextSetBit(ordinal + 1);
+      if (ordinal < 0 || ordinal > segment.termCount()) {
         return false;
       }
       segment.read(ordinal, term);
@@ -40,10 +46,15 @@ final class TermUnion {
   private final Interleaving<Source> sources;
 
   TermUnion(List<Segment> segments) {
+    this(segments, _ -> null);
+  }
+
+  /** Walks only the ordinals that are given for a segment's place, or all where that is null. */
+  TermUnion(List<Segment> segments, IntFunction<@Nullable BitSet> wanted) {
     sources =
         new Interleaving<>(
             IntStream.range(0, segments.size())
-                .mapToObj(i -> new Source(segments.get(i), i))
+                .mapToObj(i -> new Source(segments.get(i), i, wanted.apply(i)))
                 .toList(),
             (left, right) -> {
               int order = compare(left.term, right.term);
