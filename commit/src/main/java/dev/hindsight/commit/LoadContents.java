@@ -9,7 +9,7 @@ import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.LedgerState;
+import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.storage.LoadStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.LedgerState;
+import dev.hindsight.ledger.state.LedgerState;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -14,7 +14,8 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.storage.ShardView;
@@ -49,7 +50,7 @@ final class CopyCluster implements AutoCloseable {
 
     private Holder(String name, CopySettings settings, Placement placement) {
       Network network = networks.start(name);
-      ledger = keep(LedgerClient.connect(network, HUB));
+      ledger = keep(RemoteLedger.connect(network, HUB));
       LedgerClient muffled =
           (LedgerClient)
               Proxy.newProxyInstance(
@@ -130,7 +131,7 @@ final class CopyCluster implements AutoCloseable {
       ReplicaServer replica =
           keep(
               ReplicaServer.start(
-                  folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
+                  folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB))));
       ShardViews views =
           (shard, version, last) ->
               refusing.contains(store)
@@ -140,7 +141,7 @@ final class CopyCluster implements AutoCloseable {
       keep(ExtractService.start(network, views, folder.resolve(store + "-extracts")));
     }
     // The ledger serves once the replicas have confirmed that it has lost nothing.
-    LedgerClient ledger = keep(LedgerClient.connect(hub, HUB));
+    LedgerClient ledger = keep(RemoteLedger.connect(hub, HUB));
     while (ledger.snapshot().handle((_, failure) -> failure != null).join()) {
       pause();
     }

@@ -91,7 +91,7 @@ public sealed interface Command {
   record Open(Layout layout) implements Command {}
 
   /**
-   * Goes on after commits may have been lost. See {@link LedgerAdmin}.
+   * Goes on after commits may have been lost. Only an operator sends it.
    *
    * @param nonce random, so that it takes effect once
    * @param layout the newest that any replica knows; taken if it is newer than the ledger's

@@ -6,8 +6,6 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.wire.Network;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +15,6 @@ import org.jspecify.annotations.Nullable;
  * asked for on an event loop completes on that loop.
  */
 public interface LedgerClient extends AutoCloseable {
-  /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
-  static LedgerClient connect(Network network, List<String> members) {
-    return connect(network, members, List.of());
-  }
-
-  /**
-   * A client that goes through {@link Relay}s.
-   *
-   * @param relays all of the cluster's, in this node's order of preference; it uses the first three
-   */
-  static LedgerClient connect(Network network, List<String> members, List<String> relays) {
-    return new RemoteLedger(network, members, relays);
-  }
-
   /**
    * A catalog that includes every write acknowledged, and every snapshot returned, before this
    * call. Fails as {@code LEDGER_UNREACHABLE} after a few seconds without a majority.

@@ -1,13 +1,7 @@
 /**
- * The order of commits: a state machine, the members that replicate it, and their client.
- *
- * <ul>
- *   <li>{@link dev.hindsight.ledger.LedgerState} is pure and has one owner, Ratis' applying thread.
- *   <li>{@link dev.hindsight.ledger.LedgerServer} runs a member. Ratis' messages travel over the
- *       node's network, through a gate that keeps a suspect member from voting or acknowledging.
- *   <li>{@link dev.hindsight.ledger.LedgerClient} loads no Ratis class. It runs on its callers'
- *       loops.
- * </ul>
+ * The order of commits, as other roles see it. Below this package, {@code state} depends on nothing
+ * else, and {@code protocol} on it. On those rest {@code member} and {@code client}, and on the
+ * client {@code relay}.
  *
  * <p>No version is acknowledged or returned to a reader until a majority of members know of it, and
  * a member answers readers only once it has applied an entry written after its start. So the

@@ -1,6 +1,12 @@
 package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.relay.Relay;
+import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
 import dev.hindsight.wire.NettyNetwork;
@@ -161,10 +167,10 @@ final class LedgerLoad {
             .toList();
     List<LedgerClient> clients =
         IntStream.range(0, networks.size())
-            .mapToObj(i -> LedgerClient.connect(networks.get(i), NAMES, relaysOf(i)))
+            .mapToObj(i -> RemoteLedger.connect(networks.get(i), NAMES, relaysOf(i)))
             .toList();
     NettyNetwork own = network("writer");
-    LedgerClient writer = LedgerClient.connect(own, NAMES);
+    LedgerClient writer = RemoteLedger.connect(own, NAMES);
     while (writer.snapshot().handle((_, failure) -> failure != null).join()) {
       System.out.println("waiting for the ledger");
     }
@@ -231,7 +237,7 @@ final class LedgerLoad {
   private void startReplicas(List<Command.Holder> holders) {
     List<LedgerClient> replicas =
         IntStream.range(0, Integer.getInteger("replicas", 0))
-            .mapToObj(i -> LedgerClient.connect(network("replica" + i), NAMES, relaysOf(i)))
+            .mapToObj(i -> RemoteLedger.connect(network("replica" + i), NAMES, relaysOf(i)))
             .toList();
     for (LedgerClient replica : replicas) {
       watchLayout(replica, -1, 10_000);

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.member.Witnesses;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -14,14 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A small layout, and writes to it. */
-final class Writes {
-  static final List<String> REPLICAS = List.of("a", "b", "c");
-  static final Layout LAYOUT =
+public final class Writes {
+  public static final List<String> REPLICAS = List.of("a", "b", "c");
+  public static final Layout LAYOUT =
       Layout.EMPTY
           .with(new LayoutChange.AddStore("drugs", List.of(REPLICAS)))
           .with(new LayoutChange.AddStore("genes", List.of(REPLICAS)));
 
-  static final Witnesses EMPTY_REPLICAS =
+  public static final Witnesses EMPTY_REPLICAS =
       _ -> CompletableFuture.completedFuture(new Witnesses.Testimony(0, Map.of(0, 0L, 1, 0L)));
 
   private static final long ORIGIN = new Random().nextLong();
@@ -29,16 +30,16 @@ final class Writes {
 
   private Writes() {}
 
-  static WriteId id(long begin) {
+  public static WriteId id(long begin) {
     return new WriteId(begin, ORIGIN, SEQUENCE.incrementAndGet());
   }
 
-  static Term iri(String name) {
+  public static Term iri(String name) {
     return Term.iri("http://example.org/" + name);
   }
 
   /** Inserts one triple into the first store. */
-  static CommitRecord insert(long begin, String subject, String predicate, String object) {
+  public static CommitRecord insert(long begin, String subject, String predicate, String object) {
     return CommitRecord.builder()
         .insert(
             LAYOUT.shard(0),
@@ -46,17 +47,18 @@ final class Writes {
         .build(id(begin));
   }
 
-  static Command.Commit commit(CommitRecord record, List<Command.Holder> holders) {
+  public static Command.Commit commit(CommitRecord record, List<Command.Holder> holders) {
     return new Command.Commit(record, LAYOUT.epoch(), holders, null, "");
   }
 
-  static Command.Holder incarnate(Function<Command, Outcome> ledger, int shard, String node) {
+  public static Command.Holder incarnate(
+      Function<Command, Outcome> ledger, int shard, String node) {
     Outcome outcome =
         ledger.apply(new Command.Incarnate(shard, node, ORIGIN + SEQUENCE.incrementAndGet()));
     return new Command.Holder(shard, node, ((Outcome.Incarnation) outcome).incarnation());
   }
 
-  static List<Command.Holder> incarnateAll(Function<Command, Outcome> ledger, int shard) {
+  public static List<Command.Holder> incarnateAll(Function<Command, Outcome> ledger, int shard) {
     return REPLICAS.stream().map(node -> incarnate(ledger, shard, node)).toList();
   }
 }

@@ -5,7 +5,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Witnesses;
+import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.Witnesses;
+import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Network;

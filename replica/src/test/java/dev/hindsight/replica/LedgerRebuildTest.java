@@ -15,9 +15,10 @@ import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.ledger.LedgerAdmin;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
@@ -54,7 +55,7 @@ class LedgerRebuildTest {
           ReplicaServer b = replica("b", true);
           Writer writer = writer(losingCommitNews())) {
         await(a::ready);
-        LedgerClient ledger = LedgerClient.connect(gateway, MEMBERS);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
         ledger.amend(new LayoutChange.AddStore("right", List.of(List.of("b")))).join();
         await(() -> !b.status().isEmpty() && b.ready());
 
@@ -79,7 +80,7 @@ class LedgerRebuildTest {
             1,
             LedgerRebuild.run(
                 gateway, MEMBERS, FIRST_LAYOUT, LedgerRebuild.Absent.NONE, List.of()));
-        Catalog catalog = LedgerClient.connect(gateway, MEMBERS).snapshot().join();
+        Catalog catalog = RemoteLedger.connect(gateway, MEMBERS).snapshot().join();
         assertEquals(1, catalog.home(GRAPH));
         assertEquals(3, catalog.summary().stores(LocalCluster.PREDICATE));
         await(() -> a.ready() && !b.status().isEmpty() && b.ready());
@@ -106,7 +107,7 @@ class LedgerRebuildTest {
   /** A deaf one never learns of commits from the ledger. */
   private ReplicaServer replica(String name, boolean deaf) {
     Network network = networks.start(name);
-    LedgerClient ledger = LedgerClient.connect(network, MEMBERS);
+    LedgerClient ledger = RemoteLedger.connect(network, MEMBERS);
     InvocationHandler calls =
         (_, method, arguments) ->
             deaf && method.getName().equals("commits")
@@ -131,7 +132,7 @@ class LedgerRebuildTest {
   }
 
   private Writer writer(Network network) {
-    return new Writer(network, LedgerClient.connect(gateway, MEMBERS), folder.resolve("gateway"));
+    return new Writer(network, RemoteLedger.connect(gateway, MEMBERS), folder.resolve("gateway"));
   }
 
   /** No hint arrives, and node b is never asked to confirm. */

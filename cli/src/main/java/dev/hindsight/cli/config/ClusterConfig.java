@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.RelayTree;
+import dev.hindsight.ledger.relay.RelayTree;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.hindsight.cli.config;
 
-import dev.hindsight.ledger.RelayTree;
+import dev.hindsight.ledger.relay.RelayTree;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;

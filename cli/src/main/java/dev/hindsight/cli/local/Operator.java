@@ -13,6 +13,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
@@ -43,7 +44,7 @@ public final class Operator implements AutoCloseable {
     this.config = config;
     this.layoutFile = folder.resolve("last-layout");
     this.network = new Secrets(folder).connect(config, Secrets.OPERATOR, 1);
-    this.ledger = LedgerClient.connect(network, config.namesWith(Role.LEDGER));
+    this.ledger = RemoteLedger.connect(network, config.namesWith(Role.LEDGER));
   }
 
   public NettyNetwork network() {

@@ -16,8 +16,9 @@ import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.LedgerServer;
-import dev.hindsight.ledger.Relay;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.query.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
@@ -137,7 +138,7 @@ public final class Node {
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
     LedgerClient ledger =
-        keep(LedgerClient.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
+        keep(RemoteLedger.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network);
     }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.LedgerAdmin;
+import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -14,7 +14,8 @@ import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.ledger.LedgerServer;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.query.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.wire.Fiber;
@@ -64,7 +65,7 @@ final class SmallCluster implements AutoCloseable {
       ReplicaServer replica =
           keep(
               ReplicaServer.start(
-                  folder.resolve(store), network, keep(LedgerClient.connect(network, HUB))));
+                  folder.resolve(store), network, keep(RemoteLedger.connect(network, HUB))));
       FragmentService.start(network, replica);
       KeyFilterService.start(network, replica);
       keep(ExtractService.start(network, replica, folder.resolve(store + "-extracts")));
@@ -99,7 +100,7 @@ final class SmallCluster implements AutoCloseable {
     return keep(
         new PlacementLoop(
             network,
-            keep(LedgerClient.connect(network, HUB)),
+            keep(RemoteLedger.connect(network, HUB)),
             List.of("placer"),
             gateways,
             Map.of(),
@@ -126,7 +127,7 @@ final class SmallCluster implements AutoCloseable {
             Gateway.start(
                 settings,
                 network,
-                keep(LedgerClient.connect(network, HUB)),
+                keep(RemoteLedger.connect(network, HUB)),
                 HUB,
                 all,
                 new OnlyHub()));
@@ -144,7 +145,7 @@ final class SmallCluster implements AutoCloseable {
   }
 
   LedgerClient ledger() {
-    return keep(LedgerClient.connect(networks.start("operator-" + parts.size()), HUB));
+    return keep(RemoteLedger.connect(networks.start("operator-" + parts.size()), HUB));
   }
 
   private static final class OnlyHub implements Fleet {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.cli.Main;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.RemoteLedger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +100,7 @@ class StoreLifeTest extends OnSmallCluster {
   void aDroppedStoreIsGoneAndItsNameStartsEmpty(@TempDir Path folder) throws Exception {
     try (SmallCluster own = new SmallCluster(folder);
         LedgerClient ledger =
-            LedgerClient.connect(own.networks.start("operator"), List.of("hub"))) {
+            RemoteLedger.connect(own.networks.start("operator"), List.of("hub"))) {
       Client gateway = own.gateway();
       replace(gateway, "store=b", QUADS).ok();
       replace(gateway, "store=a", "<urn:a> <urn:p> <urn:o> .").ok();

@@ -1,0 +1,356 @@
+package dev.hindsight.ledger.client;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.wire.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries commands to the ledger's leader, or to a relay, in bunches. On one thread.
+ *
+ * <p>Commands go only to a node that has said that it takes them. While that node is slow it is
+ * asked whether it still does, and nothing is sent again. A command is repeated only when its bunch
+ * has failed, or is overdue and another node takes commands. No node has more than a few bunches
+ * open, so what an outage leaves for the next leader is each waiting command once.
+ *
+ * <p>Limits are counted in ticks, so a pause of this process uses none of them.
+ */
+public final class CommandSender {
+  private static final int MAX_OPEN_BUNCHES = 4;
+  private static final int MAX_COMMANDS = 20_000;
+  private static final long MAX_BYTES = 64 << 20;
+  private static final long PATIENT_GAP_MICROS = 8_000;
+  private static final long TICK_MILLIS = 50;
+  private static final int OVERDUE_TICKS = 3;
+  private static final int LOST_TICKS = 20;
+
+  /** After so long on another route, it looks for its first relay again. */
+  private static final long RETURN_MICROS = 5_000_000;
+
+  /** So long it goes on searching with nothing to send, after it was asked whether it is lost. */
+  private static final int WATCHED_TICKS = 200;
+
+  private static final class Parcel extends CompletableFuture<Outcome> {
+    final byte[] command;
+    final boolean patient;
+    final long lastTick;
+    final List<Route> openAt = new ArrayList<>(1);
+    boolean queued;
+    boolean unanswered;
+
+    Parcel(byte[] command, boolean patient, long lastTick) {
+      this.patient = patient;
+      this.command = command;
+      this.lastTick = lastTick;
+    }
+
+    boolean mayBeTaken() {
+      return unanswered || !openAt.isEmpty();
+    }
+  }
+
+  private record Bunch(long number, Route route, List<Parcel> parcels, long sentTick) {}
+
+  private final Network network;
+  private final Scheduler home;
+  private final Relays relays;
+  private final List<Route> routes;
+  private final long gapMicros;
+  private final long limitMillis;
+  private final Consumer<String> onLeader;
+  private final RouteSearch search;
+  private final Deque<Parcel> byAge = new ArrayDeque<>();
+  private final Deque<Parcel> queue = new ArrayDeque<>();
+  private final Map<Long, Bunch> open = new LinkedHashMap<>();
+  private @Nullable Route route;
+  private int commands;
+  private long bytes;
+  private long bunches;
+  private long ticks;
+  private long foundTick;
+  private long foundMicros;
+  private long watchedUntilTick;
+  private long sentMicros;
+  private boolean ticking;
+  private boolean departing;
+
+  /**
+   * @param members in the order in which they are tried, after the relays
+   * @param gapMicros the least time between bunches
+   * @param onLeader hears of each member that has committed a bunch
+   */
+  CommandSender(
+      Network network,
+      Scheduler home,
+      Relays relays,
+      List<String> members,
+      long gapMicros,
+      long limitMillis,
+      Consumer<String> onLeader) {
+    this.network = network;
+    this.home = home;
+    this.relays = relays;
+    routes = Route.inOrder(relays.used(), members);
+    this.gapMicros = gapMicros;
+    this.limitMillis = limitMillis;
+    this.onLeader = onLeader;
+    search =
+        new RouteSearch(
+            routes,
+            relays::mayBeBypassed,
+            asked -> call(asked, Request.SUBMIT.begin()),
+            this::found);
+    sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
+  }
+
+  static boolean hasExpired(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused && refused.reason() == Outcome.Reason.EXPIRED;
+  }
+
+  /** Takes an encoded command. It fails as {@link LedgerClient#submit} does. */
+  public CompletableFuture<Outcome> send(byte[] command, boolean patient) {
+    if (commands >= MAX_COMMANDS || bytes >= MAX_BYTES) {
+      return CompletableFuture.failedFuture(
+          new HindsightException(
+              ErrorCode.OVERLOADED,
+              network.self() + " has too many writes waiting for the ledger"));
+    }
+    Parcel parcel = new Parcel(command, patient, ticks + limitMillis / TICK_MILLIS);
+    commands++;
+    bytes += command.length;
+    byAge.add(parcel);
+    enqueue(parcel);
+    keepTicking();
+    departSoon();
+    return parcel;
+  }
+
+  /** Whether it has been searching for longer than an election takes. */
+  public boolean isLost() {
+    watchedUntilTick = ticks + WATCHED_TICKS;
+    return search.ticksSpent() >= LOST_TICKS;
+  }
+
+  private void enqueue(Parcel parcel) {
+    if (!parcel.queued && !parcel.isDone()) {
+      parcel.queued = true;
+      queue.add(parcel);
+    }
+  }
+
+  private void departSoon() {
+    if (queue.isEmpty() || departing) {
+      return;
+    }
+    if (route == null) {
+      search.begin(routes.getFirst());
+      return;
+    }
+    departing = true;
+    long gap = queue.element().patient ? Math.max(gapMicros, PATIENT_GAP_MICROS) : gapMicros;
+    home.after(Math.max(0, sentMicros + gap - home.nowMicros()), this::depart);
+  }
+
+  private void depart() {
+    departing = false;
+    Route to = route;
+    if (to == null
+        || open.values().stream().filter(bunch -> bunch.route.equals(to)).count()
+            >= MAX_OPEN_BUNCHES) {
+      return;
+    }
+    Encoder request =
+        (queue.stream().allMatch(parcel -> parcel.patient)
+                ? Request.SUBMIT_PATIENTLY
+                : Request.SUBMIT)
+            .begin();
+    List<Parcel> parcels = new ArrayList<>();
+    while (!queue.isEmpty()
+        && (parcels.isEmpty()
+            || request.size() + queue.element().command.length <= Limits.BATCH_BYTES)) {
+      Parcel parcel = queue.remove();
+      parcel.queued = false;
+      if (!parcel.isDone() && !parcel.openAt.contains(to)) {
+        parcel.openAt.add(to);
+        parcels.add(parcel);
+        request.raw(parcel.command, 0, parcel.command.length);
+      }
+    }
+    if (!parcels.isEmpty()) {
+      Bunch bunch = new Bunch(bunches++, to, parcels, ticks);
+      open.put(bunch.number, bunch);
+      sentMicros = home.nowMicros();
+      call(to, request)
+          .thenApply(reply -> outcomes(new Decoder(reply), parcels.size()))
+          .whenComplete((outcomes, failure) -> returned(bunch, outcomes, failure));
+    }
+    departSoon();
+  }
+
+  private CompletableFuture<byte[]> call(Route to, Encoder request) {
+    return network
+        .call(to.node(), to.service(), request.toBytes(), limitMillis)
+        .whenCompleteAsync((_, _) -> {}, home);
+  }
+
+  private static List<Outcome> outcomes(Decoder reply, int count) {
+    try {
+      return Stream.generate(() -> Receipt.decode(reply).outcome()).limit(count).toList();
+    } catch (HindsightException unreadable) {
+      throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unreadable.getMessage());
+    }
+  }
+
+  private void returned(Bunch bunch, List<Outcome> outcomes, @Nullable Throwable failure) {
+    open.remove(bunch.number);
+    bunch.parcels.forEach(parcel -> parcel.openAt.remove(bunch.route));
+    if (failure != null) {
+      failed(bunch, HindsightException.of(failure));
+    } else {
+      if (!bunch.route.isRelay()) {
+        onLeader.accept(bunch.route.node());
+      }
+      for (int i = 0; i < outcomes.size(); i++) {
+        answer(bunch.parcels.get(i), outcomes.get(i));
+      }
+    }
+    departSoon();
+  }
+
+  private void failed(Bunch bunch, HindsightException cause) {
+    switch (cause.code()) {
+      case NODE_UNREACHABLE, WRITE_OUTCOME_UNKNOWN, INTERNAL ->
+          bunch.parcels.forEach(parcel -> parcel.unanswered = true);
+      case NOT_READY -> {}
+      default -> {
+        bunch.parcels.forEach(parcel -> fail(parcel, cause));
+        return;
+      }
+    }
+    if (bunch.route.equals(route)) {
+      route = null;
+    }
+    bunch.parcels.stream().filter(parcel -> parcel.openAt.isEmpty()).forEach(this::enqueue);
+  }
+
+  private void answer(Parcel parcel, Outcome outcome) {
+    if (hasExpired(outcome) && parcel.mayBeTaken()) {
+      // The ledger has forgotten whether another copy committed.
+      fail(
+          parcel,
+          new HindsightException(
+              ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message()));
+    } else if (release(parcel)) {
+      parcel.complete(outcome);
+    }
+  }
+
+  private void fail(Parcel parcel, HindsightException cause) {
+    if (release(parcel)) {
+      parcel.completeExceptionally(
+          parcel.mayBeTaken()
+              ? new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, cause.getMessage())
+              : cause);
+    }
+  }
+
+  private boolean release(Parcel parcel) {
+    if (parcel.isDone()) {
+      return false;
+    }
+    commands--;
+    bytes -= parcel.command.length;
+    return true;
+  }
+
+  private void found(Route taker) {
+    if (taker.isRelay()) {
+      relays.heard();
+    }
+    route = taker;
+    foundTick = ticks;
+    foundMicros = home.nowMicros();
+    repeatOverdue();
+  }
+
+  private void repeatOverdue() {
+    Route to = route;
+    for (Bunch bunch : open.values()) {
+      if (to != null && !bunch.route.equals(to) && ticks - bunch.sentTick >= OVERDUE_TICKS) {
+        bunch.parcels.stream().filter(parcel -> !parcel.openAt.contains(to)).forEach(this::enqueue);
+      }
+    }
+    departSoon();
+  }
+
+  private void keepTicking() {
+    if (!ticking) {
+      ticking = true;
+      home.after(TICK_MILLIS * 1_000, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticks++;
+    expire();
+    search.tick();
+    repeatOverdue();
+    doubtRoute();
+    ticking = false;
+    if (commands > 0
+        || (search.isUnderWay()
+            && (search.ticksSpent() < OVERDUE_TICKS || ticks < watchedUntilTick))) {
+      keepTicking();
+    } else {
+      search.end();
+    }
+  }
+
+  private void expire() {
+    while (!byAge.isEmpty() && byAge.element().lastTick <= ticks) {
+      Parcel parcel = byAge.remove();
+      if (!parcel.isDone()) {
+        fail(
+            parcel,
+            new HindsightException(
+                ErrorCode.LEDGER_UNREACHABLE,
+                "the ledger does not answer: " + search.lastFailure()));
+      }
+    }
+    byAge.removeIf(Parcel::isDone);
+    queue.removeIf(Parcel::isDone);
+  }
+
+  private void doubtRoute() {
+    Route to = route;
+    Route first = routes.getFirst();
+    if (to == null) {
+      search.begin(first);
+    } else if (open.values().stream()
+        .anyMatch(
+            bunch ->
+                bunch.route.equals(to)
+                    && ticks - Math.max(bunch.sentTick, foundTick) >= OVERDUE_TICKS)) {
+      search.begin(to);
+    } else if (first.isRelay()
+        && !to.equals(first)
+        && home.nowMicros() - foundMicros > RETURN_MICROS) {
+      search.begin(first);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.hindsight.ledger.client;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.protocol.AnyMemberRequest;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.Timers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** A question that any one member, or a relay, can answer. Equal ones can share an answer. */
+public sealed interface LookUp {
+  long MEMBER_PATIENCE_MILLIS = 25;
+  long RELAY_PATIENCE_MILLIS = 50;
+  long LIMIT_MILLIS = 3_000;
+
+  /** As {@link LedgerClient#commits}. */
+  record OfCommits(int shard, long after, long knownEpoch, long waitMillis) implements LookUp {
+    public OfCommits {
+      waitMillis = Math.clamp(waitMillis, 0, Limits.MAX_WAIT_MILLIS);
+    }
+
+    @Override
+    public Encoder begin() {
+      return Request.COMMITS.begin().number(shard).signed(after);
+    }
+
+    @Override
+    public long slackMillis() {
+      return 0;
+    }
+  }
+
+  /** As {@link LedgerClient#layout}. */
+  record OfLayout(long knownEpoch, long waitMillis) implements LookUp {
+    public OfLayout {
+      waitMillis = knownEpoch < 0 ? 0 : Math.clamp(waitMillis, 0, Limits.MAX_WAIT_MILLIS);
+    }
+
+    @Override
+    public Encoder begin() {
+      return Request.LAYOUT.begin();
+    }
+
+    /** Every node waits for this all the time, so another is asked only halfway through. */
+    @Override
+    public long slackMillis() {
+      return waitMillis / 2;
+    }
+  }
+
+  long knownEpoch();
+
+  long waitMillis();
+
+  Encoder begin();
+
+  /** For how long silence is expected. */
+  long slackMillis();
+
+  private <T> CompletableFuture<T> askMembers(Members members, Function<Decoder, T> reader) {
+    return new AnyMemberRequest<>(
+            members, toBytes(), slackMillis() + MEMBER_PATIENCE_MILLIS, limitMillis(), reader)
+        .run();
+  }
+
+  /** One that is held goes to two relays from the start, since its silence will prove nothing. */
+  default <T> CompletableFuture<T> ask(
+      Relays relays, Members members, Function<Decoder, T> reader) {
+    return new RelayedRequest<>(
+            relays,
+            Timers.current(),
+            new RelayedRequest.Patience(
+                TimeUnit.MILLISECONDS.toNanos(RELAY_PATIENCE_MILLIS),
+                TimeUnit.MILLISECONDS.toNanos(slackMillis()),
+                slackMillis() > 0),
+            relay ->
+                relays
+                    .call(relay, toBytes(), limitMillis())
+                    .thenApply(Decoder::new)
+                    .thenApply(reader),
+            () -> askMembers(members, reader))
+        .run();
+  }
+
+  private byte[] toBytes() {
+    return begin().signed(knownEpoch()).number(waitMillis()).toBytes();
+  }
+
+  private long limitMillis() {
+    return 2 * waitMillis() + LIMIT_MILLIS;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.hindsight.ledger.client;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link LedgerClient} over a network. */
+public final class RemoteLedger implements LedgerClient {
+
+  private static final long SUBMIT_LIMIT_MILLIS = 6_000;
+  private static final long BUNCH_GAP_MICROS = 1_000;
+
+  private final Members quickestFirst;
+  private final CatalogCopy copy = new CatalogCopy();
+  private final Snapshots snapshots;
+  private final Relays relays;
+  private final CommandSenders senders;
+  private volatile boolean closed;
+
+  /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
+  public static LedgerClient connect(Network network, List<String> members) {
+    return connect(network, members, List.of());
+  }
+
+  /**
+   * A client that goes through relays.
+   *
+   * @param relays all that serve nodes, in this node's order of preference; it uses the first three
+   */
+  public static LedgerClient connect(Network network, List<String> members, List<String> relays) {
+    return new RemoteLedger(network, members, relays);
+  }
+
+  private RemoteLedger(Network network, List<String> members, List<String> relays) {
+    quickestFirst = new Members(network, members);
+    Members readers = new Members(network, members);
+    this.relays = new Relays(network, new Scheduler.Loop(Timers.current()), relays);
+    snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
+    senders =
+        new CommandSenders(network, readers, this.relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Catalog> snapshot() {
+    return closed ? stopping() : snapshots.take();
+  }
+
+  @Override
+  public boolean isRelayed() {
+    return !relays.used().isEmpty();
+  }
+
+  @Override
+  public @Nullable Catalog latest() {
+    return snapshots.latest();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    return submit(command, false);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submitPatiently(Command command) {
+    return submit(command, true);
+  }
+
+  private CompletableFuture<Outcome> submit(Command command, boolean patient) {
+    byte[] encoded = Codec.command(new Encoder(), command).toBytes();
+    if (encoded.length >= Limits.MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new HindsightException(
+              ErrorCode.REQUEST_TOO_LARGE,
+              "the write names so many predicates or graphs that its record passes "
+                  + (Limits.MAX_COMMAND_BYTES >> 20)
+                  + " MiB; split it"));
+    }
+    if (closed) {
+      return stopping();
+    }
+    return senders
+        .with(sender -> sender.send(encoded, patient))
+        .thenApply(
+            outcome -> {
+              if (command instanceof Command.Abort && CommandSender.hasExpired(outcome)) {
+                throw new HindsightException(
+                    ErrorCode.WRITE_OUTCOME_UNKNOWN, ((Outcome.Refused) outcome).message());
+              }
+              return outcome;
+            });
+  }
+
+  @Override
+  public CompletableFuture<ShardCommits> commits(
+      int shard, long afterVersion, long knownEpoch, long waitMillis) {
+    return lookUp(
+        new LookUp.OfCommits(shard, afterVersion, knownEpoch, waitMillis), Codec::commits);
+  }
+
+  @Override
+  public CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
+    return lookUp(new LookUp.OfLayout(knownEpoch, waitMillis), Layout::decode);
+  }
+
+  private <T> CompletableFuture<T> lookUp(LookUp lookUp, Function<Decoder, T> reader) {
+    return closed ? stopping() : lookUp.ask(relays, quickestFirst, reader);
+  }
+
+  @Override
+  public void listen(CommitListener listener) {
+    copy.listen(listener);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    relays.close();
+  }
+
+  private static <T> CompletableFuture<T> stopping() {
+    return CompletableFuture.failedFuture(
+        new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "this node is stopping"));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.hindsight.ledger.client;
+
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the node that takes commands, by asking one after another with an empty bunch. Its cost
+ * does not depend on how many commands wait, and no node has two of its questions at once. On its
+ * sender's thread, which gives it the ticks.
+ */
+final class RouteSearch {
+  private static final int PATIENCE_TICKS = 2;
+
+  /** Clients of relays are many, and their relays are searching too. */
+  private static final int REST_TICKS_WITH_RELAYS = 5;
+
+  private final List<Route> routes;
+  private final BooleanSupplier mayAskMembers;
+  private final Function<Route, CompletableFuture<?>> ask;
+  private final Consumer<Route> found;
+  private final int restTicks;
+  private final Set<Route> awaited = new HashSet<>();
+  private final Deque<Route> lap = new ArrayDeque<>();
+  private @Nullable Route newest;
+  private boolean searching;
+  private boolean beganInThisTick;
+  private long ticksToStep;
+  private long ticksSpent;
+  private String lastFailure = "no reply in time";
+
+  /** The futures that {@code ask} gives must complete on the same thread. */
+  RouteSearch(
+      List<Route> routes,
+      BooleanSupplier mayAskMembers,
+      Function<Route, CompletableFuture<?>> ask,
+      Consumer<Route> found) {
+    this.routes = routes;
+    this.mayAskMembers = mayAskMembers;
+    this.ask = ask;
+    this.found = found;
+    restTicks = routes.getFirst().isRelay() ? REST_TICKS_WITH_RELAYS : 1;
+  }
+
+  /** Does nothing if a search is under way. */
+  void begin(Route first) {
+    if (searching) {
+      return;
+    }
+    searching = true;
+    lap.clear();
+    lap.add(first);
+    routes.stream().filter(route -> !route.equals(first)).forEach(lap::add);
+    newest = null;
+    ticksToStep = 1;
+    if (!beganInThisTick) {
+      beganInThisTick = true;
+      step();
+    }
+  }
+
+  void end() {
+    searching = false;
+    ticksSpent = 0;
+  }
+
+  boolean isUnderWay() {
+    return searching;
+  }
+
+  long ticksSpent() {
+    return ticksSpent;
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  void tick() {
+    beganInThisTick = false;
+    if (searching) {
+      ticksSpent++;
+      if (--ticksToStep <= 0) {
+        step();
+      }
+    }
+  }
+
+  private void step() {
+    lap.removeIf(awaited::contains);
+    if (!lap.isEmpty() && !lap.element().isRelay() && !mayAskMembers.getAsBoolean()) {
+      lap.removeIf(route -> !route.isRelay());
+    }
+    Route route = lap.poll();
+    newest = route;
+    if (route == null) {
+      lap.addAll(routes);
+      ticksToStep = restTicks;
+      return;
+    }
+    ticksToStep = PATIENCE_TICKS;
+    awaited.add(route);
+    ask.apply(route).whenComplete((_, failure) -> answered(route, failure));
+  }
+
+  private void answered(Route route, @Nullable Throwable failure) {
+    awaited.remove(route);
+    if (!searching) {
+      return;
+    }
+    if (failure == null) {
+      end();
+      found.accept(route);
+      return;
+    }
+    lastFailure = HindsightException.of(failure).getMessage();
+    if (route.equals(newest)) {
+      step();
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.hindsight.ledger.member;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a ledger member in a folder. Its thread takes the member through a suspect start, and
+ * through another whenever Ratis fails, setting aside a folder that is proven to be corrupt.
+ */
+public final class LedgerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
+  private static final long JOIN_STEP_MILLIS = 20;
+  private static final long STEP_MILLIS = 250;
+  private static final int QUICK_JOIN_STEPS = 500;
+  private static final int TRIES_BEFORE_SETTING_ASIDE = 2;
+  private static final long RESTART_MILLIS = 1_000;
+
+  private final Members members;
+  private final MemberFolder folder;
+  private final Layout firstLayout;
+  private final Witnesses witnesses;
+  private final long entriesPerSnapshot;
+  private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
+  private final AtomicReference<Member.@Nullable Waiver> waiver = new AtomicReference<>();
+  private final Semaphore nudges = new Semaphore(0);
+  private final Thread thread = Thread.ofPlatform().name("ledger").daemon().unstarted(this::run);
+  private volatile @Nullable Member member;
+  private volatile boolean closed;
+
+  private LedgerServer(
+      Members members,
+      MemberFolder folder,
+      Layout firstLayout,
+      Witnesses witnesses,
+      long entriesPerSnapshot) {
+    this.witnesses = witnesses;
+    this.members = members;
+    this.folder = folder;
+    this.firstLayout = firstLayout;
+    this.entriesPerSnapshot = entriesPerSnapshot;
+  }
+
+  /**
+   * Returns at once. The member needs no port of its own.
+   *
+   * @param members the names of all members, this node among them; the same list on each
+   * @param firstLayout used only by a ledger that has never run
+   */
+  public static LedgerServer start(
+      Path folder, List<String> members, Network network, Layout firstLayout, Witnesses witnesses) {
+    return start(
+        folder,
+        members,
+        network,
+        firstLayout,
+        witnesses,
+        RaftSettings.ENTRIES_PER_SNAPSHOT,
+        MemberFolder.Room.OF_DISK);
+  }
+
+  static LedgerServer start(
+      Path folder,
+      List<String> members,
+      Network network,
+      Layout firstLayout,
+      Witnesses witnesses,
+      long entriesPerSnapshot,
+      MemberFolder.Room room) {
+    if (!members.contains(network.self())) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, network.self() + " is not one of the ledger's members " + members);
+    }
+    try {
+      LedgerServer server =
+          new LedgerServer(
+              new Members(network, members),
+              new MemberFolder(folder, room),
+              firstLayout,
+              witnesses,
+              entriesPerSnapshot);
+      network.serve(Service.LEDGER, server::handle);
+      server.thread.start();
+      return server;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(
+          "cannot use " + folder + " for the ledger: " + failure, failure);
+    }
+  }
+
+  /** Completes when the member first votes. It answers once the replicas have confirmed it. */
+  public CompletableFuture<@Nullable Void> ready() {
+    return ready;
+  }
+
+  /** Whether it votes and answers now. */
+  public boolean isReady() {
+    Member current = member;
+    return current != null && current.isReady();
+  }
+
+  /**
+   * "leader", "follower", "starting", "without a leader", "falling behind", or what it is waiting
+   * for.
+   */
+  public String state() {
+    Member current = member;
+    return current == null ? "starting" : current.state();
+  }
+
+  private CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    Request kind = Request.of(in);
+    if (kind == Request.OVERRIDE) {
+      waiver.set(
+          new Member.Waiver(
+              in.list(Decoder::string),
+              Set.copyOf(in.list(Decoder::string)),
+              (Command.Restore) Codec.command(in)));
+      nudges.release();
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    Member current = member;
+    if (current == null || waiver.get() != null) {
+      throw new HindsightException(ErrorCode.NOT_READY, members.self() + " is starting");
+    }
+    return current.handle(kind, in, request);
+  }
+
+  private void run() {
+    while (!closed) {
+      try (Member life = open(waiver.getAndSet(null))) {
+        live(life);
+      } catch (IOException | RuntimeException failure) {
+        LOG.error("The ledger member failed, and starts again", failure);
+        rest(RESTART_MILLIS);
+      }
+    }
+  }
+
+  /**
+   * Ratis reports a failing disk and a corrupt folder alike. So corruption counts as proven only if
+   * two tries in a row fail, neither with an error of the system, and the disk works before and
+   * after.
+   */
+  private Member open(Member.@Nullable Waiver granted) throws IOException {
+    for (int failures = 0; ; ) {
+      boolean wasWritable = folder.isWritable();
+      try {
+        return new Member(members, folder, firstLayout, witnesses, granted, entriesPerSnapshot);
+      } catch (IOException | RuntimeException failure) {
+        if (!wasWritable
+            || !folder.isWritable()
+            || MemberFolder.isOfTheSystem(failure)
+            || failures > TRIES_BEFORE_SETTING_ASIDE) {
+          throw new IOException("the ledger's disk is full or failing", failure);
+        }
+        if (++failures >= TRIES_BEFORE_SETTING_ASIDE) {
+          LOG.warn(
+              "The ledger's folder is damaged; it is set aside and copied anew from the other members: {}",
+              HindsightException.of(failure).getMessage());
+          folder.setAside();
+        }
+      }
+    }
+  }
+
+  private void live(Member life) throws IOException {
+    member = life;
+    try {
+      String logged = "";
+      for (long step = 0; !closed && waiver.get() == null; step++) {
+        if (!life.isAlive()) {
+          throw new IOException("Ratis has stopped");
+        }
+        if (!life.isTrusted()) {
+          life.join();
+        }
+        if (life.isTrusted()) {
+          ready.complete(null);
+          life.confirm();
+          life.tend();
+        }
+        if (!life.state().equals(logged)) {
+          logged = life.state();
+          LOG.info("The ledger member {} is {}", members.self(), logged);
+        }
+        rest(life.isReady() || step > QUICK_JOIN_STEPS ? STEP_MILLIS : JOIN_STEP_MILLIS);
+      }
+    } finally {
+      member = null;
+    }
+  }
+
+  private void rest(long millis) {
+    try {
+      nudges.tryAcquire(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupted) {
+      closed = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    nudges.release();
+    try (folder) {
+      thread.join();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

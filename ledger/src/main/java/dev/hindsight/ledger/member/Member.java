@@ -1,0 +1,348 @@
+package dev.hindsight.ledger.member;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.protocol.AnyMemberRequest;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.LedgerState;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One life of a ledger member, from opening its folder until it stops. Requests come on event
+ * loops; everything else is called by {@link LedgerServer}'s thread.
+ */
+final class Member implements AutoCloseable {
+  /**
+   * An operator's leave to start with these members alone, and without a word from these stores.
+   */
+  record Waiver(List<String> present, Set<String> stores, Command.Restore restore) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("hindsight-ledger".getBytes(UTF_8)));
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final long BARRIER_PATIENCE_MILLIS = 150;
+  private static final long BARRIER_LIMIT_MILLIS = 2_000;
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * After this long without a leader, or with its disk stalled while the others commit, a member
+   * sends replicas on to one that may know more.
+   */
+  private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final long life = ThreadLocalRandom.current().nextLong();
+  private final RaftMachine machine;
+  private final ReadService reads;
+  private final Members members;
+  private final MemberFolder folder;
+  private final Layout firstLayout;
+  private final Command.@Nullable Restore restore;
+  private final StartGate gate;
+  private final RaftServer server;
+  private final RaftServer.Division raft;
+  private final RaftReceiver receiver;
+  private final Proposer proposer;
+  private final LeaderWatch watch;
+  private final RollCall rollCall;
+  private volatile boolean damaged;
+  private volatile boolean trusted;
+  private volatile boolean cutOff;
+
+  /** Why it takes no reads or writes yet, though it may be trusted. */
+  private volatile @Nullable HindsightException unconfirmed =
+      new HindsightException(ErrorCode.NOT_READY, "the replicas to confirm the ledger");
+
+  private volatile boolean lostCommits;
+  private volatile @Nullable String refusal;
+  private @Nullable CompletableFuture<Receipt> barrier;
+  private long tickedNanos = System.nanoTime();
+  private long ledNanos = System.nanoTime();
+
+  Member(
+      Members members,
+      MemberFolder folder,
+      Layout firstLayout,
+      Witnesses witnesses,
+      @Nullable Waiver waiver,
+      long entriesPerSnapshot)
+      throws IOException {
+    this.members = members;
+    this.folder = folder;
+    damaged = folder.isDamaged();
+    restore = waiver == null ? null : waiver.restore;
+    this.firstLayout = firstLayout;
+    gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
+    rollCall = new RollCall(witnesses, waiver == null ? Set.of() : waiver.stores);
+    machine = new RaftMachine(folder, gate::fail);
+    reads = new ReadService(machine);
+    Parameters parameters = new Parameters();
+    RaftSender sender = new RaftSender(members, gate);
+    parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(members.self()))
+            .setGroup(
+                RaftGroup.valueOf(
+                    GROUP,
+                    members.names().stream()
+                        .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
+                        .toList()))
+            .setProperties(RaftSettings.of(folder.raft(), entriesPerSnapshot))
+            .setParameters(parameters)
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      raft = server.getDivision(GROUP);
+      requireNoGap();
+      folder.syncNames();
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+    receiver = new RaftReceiver(server, folder, gate, this::status);
+    proposer = new Proposer(raft, members, machine.feed());
+    watch = new LeaderWatch(raft, members, gate, receiver);
+    sender.follow(watch);
+  }
+
+  /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */
+  private void requireNoGap() throws IOException {
+    long applied = machine.getLastAppliedTermIndex().getIndex();
+    TermIndex last = raft.getRaftLog().getLastEntryTermIndex();
+    if (last != null
+        && (raft.getRaftLog().getStartIndex() > applied + 1 || last.getIndex() < applied)) {
+      throw new IOException("the log does not meet the snapshot, which ends at entry " + applied);
+    }
+  }
+
+  CompletableFuture<byte[]> handle(Request kind, Decoder in, byte[] request) {
+    return switch (kind) {
+      case READ -> confirmed().read(in);
+      case COMMITS -> answering(!cutOff).commits(in);
+      case LAYOUT -> answering(!cutOff).layout(in);
+      case LEARN -> {
+        reads.learn(News.decode(in));
+        yield CompletableFuture.completedFuture(new byte[0]);
+      }
+      case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == Request.SUBMIT_PATIENTLY);
+      case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
+      default -> receiver.handle(kind, in);
+    };
+  }
+
+  private ReadService answering(boolean able) {
+    if (!trusted || !able) {
+      throw notReady("is " + state());
+    }
+    return reads;
+  }
+
+  private ReadService confirmed() {
+    HindsightException objection = unconfirmed;
+    if (trusted && objection != null && objection.code() == ErrorCode.STORE_UNREACHABLE) {
+      throw new HindsightException(
+          objection.code(), "the ledger has started again, and is " + state());
+    }
+    return answering(isReady());
+  }
+
+  private CompletableFuture<byte[]> submit(Decoder in, byte[] request, boolean patient) {
+    if (!raft.getInfo().isLeaderReady() || hasFailed() || watch.isHandingOver()) {
+      throw notReady(trusted ? "does not lead the ledger" : "is " + state());
+    }
+    // Decoding it here keeps out of the log anything that members could not apply.
+    List<Command> commands = Codec.commands(in);
+    if (request.length > Limits.MAX_COMMAND_BYTES) {
+      throw Decoder.malformed("a command is too long");
+    }
+    if ((!trusted || unconfirmed != null) && !isBarrier(commands)) {
+      throw notReady("is " + state());
+    }
+    return commands.isEmpty()
+        ? CompletableFuture.completedFuture(new byte[0])
+        : proposer.propose(
+            Arrays.copyOfRange(request, 1, request.length), commands.size(), patient);
+  }
+
+  private static boolean isBarrier(List<Command> commands) {
+    return commands.size() == 1
+        && (commands.getFirst() instanceof Command.Open
+            || commands.getFirst() instanceof Command.Restore);
+  }
+
+  private HindsightException notReady(String why) {
+    return new HindsightException(ErrorCode.NOT_READY, members.self() + " " + why);
+  }
+
+  /** One whose log has failed goes on answering readers for as long as it could not start again. */
+  boolean isAlive() throws IOException {
+    return hasFailed() ? !folder.isWritable() : raft.getInfo().isAlive();
+  }
+
+  private boolean hasFailed() {
+    return gate.stage() == StartGate.Stage.FAILED;
+  }
+
+  boolean isTrusted() {
+    return trusted;
+  }
+
+  boolean isReady() {
+    return trusted && unconfirmed == null && !lostCommits;
+  }
+
+  String state() {
+    if (refusal != null) {
+      return MemberStatus.NOT_RESTORED + refusal;
+    }
+    if (!trusted || hasFailed()) {
+      return "waiting for " + gate.waitingFor();
+    }
+    HindsightException objection = unconfirmed;
+    if (objection != null) {
+      return "waiting for " + objection.getMessage();
+    }
+    if (lostCommits) {
+      return "waiting for a rebuild: replicas hold commits that the ledger has lost";
+    }
+    if (cutOff) {
+      return raft.getInfo().getLeaderId() == null ? "without a leader" : "falling behind";
+    }
+    return raft.getInfo().isLeader() ? "leader" : "follower";
+  }
+
+  MemberStatus status() {
+    TermIndex last = raft.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+      last = snapshot.getTermIndex();
+    }
+    return new MemberStatus(
+        members.self(),
+        life,
+        trusted && !hasFailed(),
+        isReady(),
+        damaged,
+        Objects.toString(raft.getInfo().getLeaderId(), ""),
+        raft.getInfo().getCurrentTerm(),
+        last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()),
+        machine.catalog().version(),
+        state());
+  }
+
+  /** One step towards being trusted: ask the others, write a barrier, see whether it is applied. */
+  void join() throws IOException {
+    if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
+      if (barrier.join().outcome() instanceof Outcome.Refused refused) {
+        refusal = refused.message();
+        return;
+      }
+      if (machine.getLastAppliedTermIndex().getIndex() >= barrier.join().index()) {
+        folder.repaired();
+        damaged = false;
+        gate.trust();
+        ledNanos = System.nanoTime();
+        tend();
+        trusted = true;
+        LOG.info("The ledger member has caught up to version {}", machine.catalog().version());
+        return;
+      }
+    }
+    if (gate.hear(
+        status(), members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS), false)) {
+      gate.fence(status().term());
+      gate.hear(status(), members.statuses(members.others(), true, PROBE_TIMEOUT_MILLIS), true);
+    }
+    if (gate.takesAppends() && (barrier == null || barrier.isCompletedExceptionally())) {
+      CompletableFuture<Receipt> opened = deliver(new Command.Open(firstLayout));
+      Command.Restore then = restore;
+      barrier = then == null ? opened : opened.thenCompose(_ -> deliver(then));
+    }
+  }
+
+  private CompletableFuture<Receipt> deliver(Command command) {
+    return new AnyMemberRequest<>(
+            members,
+            Codec.command(Request.SUBMIT.begin(), command).toBytes(),
+            BARRIER_PATIENCE_MILLIS,
+            BARRIER_LIMIT_MILLIS,
+            Receipt::decode)
+        .run();
+  }
+
+  /**
+   * One step towards taking reads and writes. A majority that has run on without this member has
+   * brought it up to date, and only after a cold start are the replicas asked.
+   */
+  void confirm() {
+    if (unconfirmed != null) {
+      long vouching =
+          members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS).stream()
+              .filter(other -> other.trusted() && other.confirmed())
+              .count();
+      unconfirmed = vouching >= members.majority() ? null : rollCall.objection(machine.catalog());
+    }
+  }
+
+  /** A trusted member's chores. */
+  void tend() {
+    long nowNanos = System.nanoTime();
+    boolean stuck = watch.isStalled() && machine.feed().known() > machine.catalog().version();
+    if (raft.getInfo().getLeaderId() != null && !hasFailed() && !stuck) {
+      ledNanos = nowNanos;
+    }
+    cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;
+    lostCommits = machine.read(LedgerState::hasLostCommits);
+    if (nowNanos - tickedNanos > TICK_NANOS
+        && raft.getInfo().isLeaderReady()
+        && machine.read(LedgerState::floor) < machine.catalog().version()) {
+      tickedNanos = nowNanos;
+      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes(), 1, true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    watch.close();
+    proposer.close();
+    receiver.close();
+    server.close();
+  }
+}

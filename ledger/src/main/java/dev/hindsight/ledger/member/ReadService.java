@@ -1,0 +1,172 @@
+package dev.hindsight.ledger.member;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.ShardHistory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A trusted member's answers to readers, from its own memory and on the loop that read the request.
+ */
+final class ReadService {
+
+  private static final int MAX_WATCHES = 100_000;
+
+  /** Compared by identity. */
+  private static final class Watch extends CompletableFuture<Boolean> {
+    final BooleanSupplier awaited;
+
+    Watch(BooleanSupplier awaited) {
+      this.awaited = awaited;
+    }
+  }
+
+  private final RaftMachine machine;
+  private final Feed feed;
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private final Pacer directPacer = Pacer.ofMember();
+
+  /** Counted apart, or gateways that had given up on relays would keep those slow. */
+  private final Pacer relayPacer = Pacer.ofMember();
+
+  ReadService(RaftMachine machine) {
+    this.machine = machine;
+    feed = machine.feed();
+    machine.onAdvance(() -> watches.forEach(this::check));
+  }
+
+  /**
+   * The reply is a pace, news, and for a reader that is too far behind, a version and its catalog.
+   */
+  CompletableFuture<byte[]> read(Decoder in) {
+    long reader = in.fixed();
+    Pacer pacer = Pacer.isRelay(reader) ? relayPacer : directPacer;
+    Encoder reply = new Encoder().number(pacer.paceNanos(reader));
+    long readerVersion = in.signed();
+    feed.learn(News.decode(in));
+    News news = feed.after(readerVersion);
+    if (news.base() <= readerVersion) {
+      return CompletableFuture.completedFuture(news.encode(reply).toBytes());
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Catalog whole = machine.catalog();
+          whole.encode(feed.after(whole.version()).encode(reply).number(whole.version()));
+          return reply.toBytes();
+        });
+  }
+
+  void learn(News news) {
+    feed.learn(news);
+    watches.forEach(this::check);
+  }
+
+  CompletableFuture<byte[]> commits(Decoder in) {
+    int shard = in.natural();
+    long after = in.signed();
+    long knownEpoch = in.signed();
+    long waitMillis = in.number();
+    ShardCommits now = commits(shard, after);
+    if (waitMillis == 0 || now.lastCommit() > after) {
+      return CompletableFuture.completedFuture(Codec.commits(new Encoder(), now).toBytes());
+    }
+    return watch(
+            () -> commits(shard, after).lastCommit() > after || isNewerThan(knownEpoch), waitMillis)
+        .thenApply(_ -> Codec.commits(new Encoder(), commits(shard, after)).toBytes());
+  }
+
+  /**
+   * Includes commits that this member has heard of and not yet applied: queries may have seen them.
+   */
+  private ShardCommits commits(int shard, long after) {
+    if (shard >= machine.catalog().layout().shards().size()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the ledger knows no shard " + shard);
+    }
+    return machine.read(
+        state -> {
+          ShardCommits applied = state.commits(shard, after);
+          List<ShardCommits.Link> links = new ArrayList<>(applied.links());
+          boolean whole =
+              after >= applied.truncatedThrough() && links.size() < ShardHistory.LINKS_PER_REPLY;
+          long last = applied.lastCommit();
+          long version = state.catalog().version();
+          for (byte[] bytes : feed.after(version).changes()) {
+            version++;
+            if (Change.decode(new Decoder(bytes)) instanceof CommitRecord record
+                && Arrays.binarySearch(record.shards(), shard) >= 0) {
+              if (whole && version > after) {
+                links.add(new ShardCommits.Link(version, last, record.id()));
+              }
+              last = version;
+            }
+          }
+          return new ShardCommits(
+              links, last, applied.truncatedThrough(), applied.layoutEpoch(), applied.floor());
+        });
+  }
+
+  CompletableFuture<byte[]> layout(Decoder in) {
+    long knownEpoch = in.signed();
+    return watch(() -> isNewerThan(knownEpoch), in.number())
+        .thenApply(
+            _ -> {
+              Encoder out = new Encoder();
+              machine.catalog().layout().encode(out);
+              return out.toBytes();
+            });
+  }
+
+  private boolean isNewerThan(long epoch) {
+    return machine.catalog().layout().epoch() > epoch;
+  }
+
+  private CompletableFuture<Boolean> watch(BooleanSupplier awaited, long waitMillis) {
+    if (waitMillis <= 0 || awaited.getAsBoolean()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (watches.size() >= MAX_WATCHES) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "too many nodes are waiting at the ledger");
+    }
+    Watch watch = new Watch(awaited);
+    watches.add(watch);
+    Future<?> timer =
+        Timers.current()
+            .schedule(
+                () -> watch.complete(false),
+                Math.min(waitMillis, Limits.MAX_WAIT_MILLIS),
+                TimeUnit.MILLISECONDS);
+    check(watch);
+    return watch.whenComplete(
+        (_, _) -> {
+          watches.remove(watch);
+          timer.cancel(false);
+        });
+  }
+
+  private void check(Watch watch) {
+    if (watch.awaited.getAsBoolean()) {
+      watch.complete(true);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.hindsight.ledger.relay;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.client.CatalogCopy;
+import dev.hindsight.ledger.client.LookUp;
+import dev.hindsight.ledger.client.Relays;
+import dev.hindsight.ledger.client.Scheduler;
+import dev.hindsight.ledger.client.Snapshots;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Stands between the ledger's members and the other nodes, so that the members serve a few clients
+ * instead of hundreds. It keeps nothing on disk, and answers each read from a round that began
+ * after it arrived. It also answers look-ups, and passes commands on.
+ */
+public final class Relay {
+  private final CatalogCopy copy = new CatalogCopy();
+  private final RecentLinks links = new RecentLinks();
+  private final Pacer pacer = Pacer.ofRelay();
+  private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
+  private final Members quickestFirst;
+  private final Relays above;
+  private final Snapshots snapshots;
+
+  private Relay(Network network, Members readers, Relays above) {
+    this.above = above;
+    quickestFirst = new Members(network, readers.names());
+    snapshots = new Snapshots(readers, copy, above, Pacer.newReaderId(true));
+    copy.listen(links);
+  }
+
+  /** Serves until the network is closed. It sends nothing until it is asked. */
+  public static void start(Network network, List<String> members, RelayTree tree) {
+    Members readers = new Members(network, members);
+    Relays above =
+        new Relays(network, new Scheduler.Loop(Timers.current()), tree.above(network.self()));
+    network.serve(Service.RELAY, new Relay(network, readers, above)::handle);
+    network.serve(
+        Service.RELAYED_COMMAND, new RelayedCommands(network, readers, above, tree.upper().size()));
+  }
+
+  private CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    Request kind = Request.of(in);
+    return switch (kind) {
+      case READ -> read(in.fixed(), in.signed());
+      case COMMITS ->
+          commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
+      case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
+      case STATUS -> CompletableFuture.completedFuture(new byte[0]);
+      default -> throw Decoder.malformed("a relay takes no request of kind " + kind);
+    };
+  }
+
+  /** Gives a pace, the news up to a snapshot, and its whole catalog if the news has a gap. */
+  private CompletableFuture<byte[]> read(long reader, long readerVersion) {
+    long paceNanos = pacer.paceNanos(reader);
+    return snapshots
+        .take()
+        .thenCompose(
+            catalog -> {
+              News news = copy.after(readerVersion).through(catalog.version());
+              Encoder reply = news.encode(new Encoder().number(paceNanos));
+              if (news.base() <= readerVersion) {
+                return CompletableFuture.completedFuture(reply.toBytes());
+              }
+              return CompletableFuture.supplyAsync(
+                  () -> {
+                    catalog.encode(reply);
+                    return reply.toBytes();
+                  });
+            });
+  }
+
+  /**
+   * A replica that would wait has missed a commit, which a fresh round must hold. One that would
+   * not is polling, for what only members know.
+   */
+  private CompletableFuture<byte[]> commits(LookUp.OfCommits lookUp) {
+    Function<Decoder, byte[]> reader = reply -> bytesOf(Codec.commits(reply));
+    if (lookUp.waitMillis() == 0) {
+      return passOn(lookUp, reader);
+    }
+    return snapshots
+        .take()
+        .thenCompose(
+            _ ->
+                links
+                    .after(lookUp.shard(), lookUp.after())
+                    .map(commits -> CompletableFuture.completedFuture(bytesOf(commits)))
+                    .orElseGet(() -> passOn(lookUp, reader)));
+  }
+
+  /**
+   * Equal look-ups share one request, so all nodes that wait for a new layout cost the same as one.
+   */
+  private CompletableFuture<byte[]> passOn(LookUp lookUp, Function<Decoder, byte[]> reader) {
+    CompletableFuture<byte[]> own = new CompletableFuture<>();
+    CompletableFuture<byte[]> open = passedOn.putIfAbsent(lookUp, own);
+    if (open != null) {
+      return open;
+    }
+    lookUp
+        .ask(above, quickestFirst, reader)
+        .whenComplete(
+            (reply, failure) -> {
+              passedOn.remove(lookUp);
+              if (failure == null) {
+                own.complete(reply);
+              } else {
+                own.completeExceptionally(failure);
+              }
+            });
+    return own;
+  }
+
+  private static byte[] bytesOf(ShardCommits commits) {
+    return Codec.commits(new Encoder(), commits).toBytes();
+  }
+
+  private static byte[] layout(Decoder reply) {
+    Encoder out = new Encoder();
+    Layout.decode(reply).encode(out);
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.hindsight.ledger.relay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A cluster's relays, in one tier or two. With many, a few serve only the others, so that no node
+ * has more than about sixteen readers however large the cluster is.
+ *
+ * @param all in the same order on every node, neighbours in different zones
+ */
+public record RelayTree(List<String> all) {
+  private static final int MOST_IN_ONE_TIER = 8;
+  private static final int READERS_EACH = 16;
+  private static final int LEAST_UPPER = 3;
+
+  /** How many relays a cluster of so many gateways should have. */
+  public static int sizeFor(int gateways) {
+    int lower = gateways < 2 * READERS_EACH ? 0 : gateways / READERS_EACH;
+    return lower <= MOST_IN_ONE_TIER ? lower : lower + upperFor(lower);
+  }
+
+  private static int upperFor(int relays) {
+    return Math.max(LEAST_UPPER, relays / READERS_EACH);
+  }
+
+  /** Those that talk to the members. */
+  List<String> upper() {
+    return all.size() <= MOST_IN_ONE_TIER ? all : all.subList(0, upperFor(all.size()));
+  }
+
+  /** Those that the other roles use. */
+  public List<String> lower() {
+    return all.size() <= MOST_IN_ONE_TIER ? all : all.subList(upper().size(), all.size());
+  }
+
+  /** The relays that a relay goes through, in its order of preference. */
+  List<String> above(String relay) {
+    if (upper().contains(relay)) {
+      return List.of();
+    }
+    List<String> above = new ArrayList<>(upper());
+    int place = lower().indexOf(relay);
+    Collections.rotate(above, -place);
+    // Those that lose the same first relay turn to different ones.
+    Collections.rotate(above.subList(1, above.size()), place / above.size());
+    return above;
+  }
+}

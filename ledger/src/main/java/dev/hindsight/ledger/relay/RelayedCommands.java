@@ -1,0 +1,104 @@
+package dev.hindsight.ledger.relay;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.client.CommandSender;
+import dev.hindsight.ledger.client.CommandSenders;
+import dev.hindsight.ledger.client.Relays;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Merges many nodes' bunches of commands, so that the leader handles the same few packets however
+ * many writes and gateways there are. During an election the commands wait here. Thread-safe.
+ */
+public final class RelayedCommands implements Network.Handler {
+  /** All relays together then send the leader at most 500 bunches a second. */
+  public static final long GAP_MICROS_PER_RELAY = 2_000;
+
+  /** Shorter than its clients' limit, so that they hear whether a command may have been taken. */
+  public static final long LIMIT_MILLIS = 3_000;
+
+  /** The same for a relay that goes through others, so it lies between the two. */
+  private static final long LOWER_LIMIT_MILLIS = 4_500;
+
+  private final String self;
+  private final CommandSenders senders;
+
+  /**
+   * @param upperCount how many relays share the leader's time
+   */
+  public RelayedCommands(Network network, Members readers, Relays above, int upperCount) {
+    self = network.self();
+    senders =
+        new CommandSenders(
+            network,
+            readers,
+            above,
+            GAP_MICROS_PER_RELAY * upperCount,
+            above.used().isEmpty() ? LIMIT_MILLIS : LOWER_LIMIT_MILLIS);
+  }
+
+  /** Takes and answers a {@link Request#SUBMIT} as the leader does, but names no log entry. */
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    Request kind = Request.of(in);
+    if (kind != Request.SUBMIT && kind != Request.SUBMIT_PATIENTLY) {
+      throw Decoder.malformed("a relay passes on only commands");
+    }
+    List<Command> commands = Codec.commands(in);
+    return senders.with(sender -> passOn(self, sender, commands, kind == Request.SUBMIT_PATIENTLY));
+  }
+
+  public static CompletableFuture<byte[]> passOn(
+      String self, CommandSender sender, List<Command> commands, boolean patient) {
+    if (sender.isLost()) {
+      throw new HindsightException(ErrorCode.NOT_READY, self + " finds no leader of the ledger");
+    }
+    List<CompletableFuture<Outcome>> sent =
+        commands.stream()
+            .map(command -> sender.send(Codec.command(new Encoder(), command).toBytes(), patient))
+            .toList();
+    return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw refusal(sent, HindsightException.of(failure));
+              }
+              return Receipt.toBytes(
+                  0,
+                  sent.stream()
+                      .map(outcome -> Codec.outcome(new Encoder(32), outcome.join()).toBytes())
+                      .toList());
+            });
+  }
+
+  /** One answer stands for the whole bunch, so it says "not taken" only if that is true of all. */
+  private static HindsightException refusal(
+      List<CompletableFuture<Outcome>> sent, HindsightException cause) {
+    boolean noneTaken =
+        sent.stream()
+            .allMatch(
+                outcome ->
+                    outcome.isCompletedExceptionally()
+                        && HindsightException.of(outcome.exceptionNow()).code()
+                            != ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    if (!noneTaken) {
+      return new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, cause.getMessage());
+    }
+    // The sender may reach members that this relay cannot.
+    return cause.code() == ErrorCode.OVERLOADED
+        ? cause
+        : new HindsightException(ErrorCode.NOT_READY, cause.getMessage());
+  }
+}

@@ -1,0 +1,154 @@
+package dev.hindsight.ledger.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Outcome;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers which write ids and idempotency keys have been used, in bounded memory.
+ *
+ * <p>An id is forgotten only once it is below the floor, so it never commits twice or after an
+ * abort.
+ */
+final class SettledWrites {
+  /** The floor is the version of this many ticks ago, */
+  static final int FLOOR_TICKS = 7;
+
+  /** or this many versions back, if that is higher. */
+  static final int FLOOR_VERSIONS = 250_000;
+
+  /**
+   * At least {@link #FLOOR_VERSIONS}, so a late copy of a duplicate finds its key or has expired.
+   */
+  static final int REMEMBERED_KEYS = FLOOR_VERSIONS;
+
+  /** 128 bits of a cryptographic hash, since clients choose their keys. */
+  private record KeyHash(long high, long low) {
+    static KeyHash of(String key) {
+      try {
+        Decoder digest =
+            new Decoder(
+                MessageDigest.getInstance("SHA-256").digest(key.split(" ", 2)[0].getBytes(UTF_8)));
+        return new KeyHash(digest.fixed(), digest.fixed());
+      } catch (NoSuchAlgorithmException impossible) {
+        throw new AssertionError(impossible);
+      }
+    }
+  }
+
+  private record KeyUse(long version, long fingerprint) {}
+
+  /** Oldest first: the version of a commit, or the complement of the version at an abort. */
+  private final SequencedMap<WriteId, Long> ids = new LinkedHashMap<>();
+
+  private final SequencedMap<KeyHash, KeyUse> keys = new LinkedHashMap<>();
+  private final ArrayDeque<Long> versionsAtTicks = new ArrayDeque<>();
+  private long floor;
+
+  long floor() {
+    return floor;
+  }
+
+  /** What to answer for an id that can no longer commit, or null if it still can. */
+  @Nullable Outcome outcome(WriteId id) {
+    Long version = ids.get(id);
+    if (version != null) {
+      return version >= 0
+          ? new Outcome.Committed(version, List.of())
+          : new Outcome.Refused(Outcome.Reason.ABORTED, "the write was given up");
+    }
+    return id.begin() < floor
+        ? new Outcome.Refused(Outcome.Reason.EXPIRED, "the write began too long ago")
+        : null;
+  }
+
+  /** What to answer for an idempotency key that has been used, or null. */
+  @Nullable Outcome outcome(String key) {
+    KeyUse use = key.isEmpty() ? null : keys.get(KeyHash.of(key));
+    if (use == null) {
+      return null;
+    }
+    return use.fingerprint == fingerprint(key)
+        ? new Outcome.Duplicate(use.version)
+        : new Outcome.Refused(
+            Outcome.Reason.INVALID, "this Idempotency-Key was used for another request");
+  }
+
+  private static long fingerprint(String key) {
+    return Term.string(key).hash();
+  }
+
+  void committed(WriteId id, String key, long version) {
+    ids.put(id, version);
+    if (!key.isEmpty()) {
+      used(key, version);
+    }
+    raiseFloor(version - FLOOR_VERSIONS);
+  }
+
+  void used(String key, long version) {
+    keys.put(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
+    if (keys.size() > REMEMBERED_KEYS) {
+      keys.pollFirstEntry();
+    }
+  }
+
+  void aborted(WriteId id, long version) {
+    ids.put(id, ~version);
+  }
+
+  void tick(long version) {
+    versionsAtTicks.add(version);
+    if (versionsAtTicks.size() > FLOOR_TICKS) {
+      raiseFloor(versionsAtTicks.removeFirst());
+    }
+  }
+
+  void raiseFloor(long version) {
+    if (version <= floor) {
+      return;
+    }
+    floor = version;
+    for (Iterator<Long> oldest = ids.values().iterator(); oldest.hasNext(); oldest.remove()) {
+      long settled = oldest.next();
+      if (Math.max(settled, ~settled) >= floor) {
+        return;
+      }
+    }
+  }
+
+  void encode(Encoder out) {
+    out.number(floor).list(versionsAtTicks, Encoder::number).number(ids.size());
+    ids.forEach((id, version) -> id.encode(out.signed(version)));
+    out.number(keys.size());
+    keys.forEach(
+        (key, use) ->
+            out.fixed(key.high).fixed(key.low).number(use.version).fixed(use.fingerprint));
+  }
+
+  static SettledWrites decode(Decoder in) {
+    SettledWrites settled = new SettledWrites();
+    settled.floor = in.number();
+    settled.versionsAtTicks.addAll(in.list(Decoder::number));
+    for (int left = in.count(); left > 0; left--) {
+      long version = in.signed();
+      settled.ids.put(WriteId.decode(in), version);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      settled.keys.put(new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.number(), in.fixed()));
+    }
+    return settled;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.hindsight.ledger.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Rounds against scripted members, each of which knows a prefix of one history. */
+class ReadRoundTest {
+  private static final List<String> NAMES = List.of("l0", "l1", "l2");
+
+  private final Map<String, Feed> feeds =
+      NAMES.stream().collect(Collectors.toMap(name -> name, _ -> new Feed()));
+  private final Set<String> paused = ConcurrentHashMap.newKeySet();
+
+  private final Network network =
+      new Network() {
+        @Override
+        public String self() {
+          return "reader";
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(
+            String node, Service service, byte[] request, long timeoutMillis) {
+          if (paused.contains(node)) {
+            return new CompletableFuture<>();
+          }
+          Decoder in = new Decoder(request, 1 + Long.BYTES, request.length - 1 - Long.BYTES);
+          long readerVersion = in.signed();
+          feeds.get(node).learn(News.decode(in));
+          return CompletableFuture.completedFuture(
+              feeds.get(node).after(readerVersion).encode(new Encoder().number(0)).toBytes());
+        }
+      };
+
+  private void knows(String member, int version) {
+    feeds
+        .get(member)
+        .learn(
+            new News(
+                version,
+                0,
+                Collections.nCopies(version, Codec.change(new Change.Setting("k", "v")))));
+  }
+
+  private long readWithout(String... members) {
+    paused.clear();
+    paused.addAll(List.of(members));
+    CatalogCopy copy = new CatalogCopy();
+    copy.jumpTo(Catalog.of(Writes.LAYOUT));
+    ScheduledExecutorService home = Timers.current();
+    return Fiber.await(
+            CompletableFuture.supplyAsync(
+                    () -> new ReadRound(new Members(network, NAMES), copy, 1, -1, home).run(0),
+                    home)
+                .join())
+        .catalog()
+        .version();
+  }
+
+  @Test
+  void aVersionThatAMajorityKnowsIsSeenWhoeverIsPaused() {
+    knows("l0", 10);
+    knows("l1", 10);
+
+    assertEquals(10, readWithout("l0"));
+    assertEquals(10, readWithout("l1"));
+  }
+
+  @Test
+  void aVersionThatOneReaderSawIsWrittenBackForTheNext() {
+    knows("l0", 10);
+    knows("l1", 9);
+    knows("l2", 9);
+
+    assertEquals(9, readWithout("l0"));
+    assertEquals(10, readWithout("l2"));
+    assertEquals(10, readWithout("l0"));
+  }
+
+  @Test
+  void theLeaderIsAskedLast() {
+    for (String leader : NAMES) {
+      Members members = new Members(network, NAMES);
+      members.spare(leader);
+
+      assertEquals(leader, members.preferred().getLast());
+    }
+  }
+
+  @Test
+  void oneMemberAloneIsNeverBelieved() {
+    knows("l0", 10);
+
+    assertEquals(
+        ErrorCode.LEDGER_UNREACHABLE,
+        assertThrows(HindsightException.class, () -> readWithout("l1", "l2")).code());
+  }
+}

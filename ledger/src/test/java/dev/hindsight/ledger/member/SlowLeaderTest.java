@@ -1,0 +1,94 @@
+package dev.hindsight.ledger.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.raftlog.segmented.StallingLogs;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each fault lasts until a write has committed, so a ledger that waits for it hangs the test. */
+@Isolated("Ratis' hooks are global")
+@Timeout(120)
+final class SlowLeaderTest {
+  private static final String LEADER_STARTS = "LeaderState.placeholder";
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void writesGoOnWhileTheLeadersDiskIsFrozen(int members) {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, members);
+        logs) {
+      ledger.write(3);
+      String frozen = ledger.leader();
+      logs.freeze(frozen);
+
+      awaitCommit(ledger);
+
+      assertNotEquals(frozen, ledger.leader());
+      assertEquals("set", ledger.read().settings().get("marker"));
+    }
+  }
+
+  /** It would tell a replica that it has missed nothing, and knows no newer layout. */
+  @Test
+  void aFollowerWhoseDiskIsFrozenSendsReplicasOnToAnother() {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, 3);
+        logs) {
+      String frozen = ledger.followers().getFirst();
+      logs.freeze(frozen);
+      awaitCommit(ledger);
+
+      ledger.awaitState(frozen, "falling behind");
+
+      Members members = new Members(ledger.networks.start("replica"), ledger.names);
+      byte[] lookUp = Request.LAYOUT.begin().signed(-1).number(0).toBytes();
+      assertEquals(
+          ErrorCode.NOT_READY,
+          assertThrows(
+                  HindsightException.class, () -> Fiber.await(members.call(frozen, lookUp, 60_000)))
+              .code());
+    }
+  }
+
+  @Test
+  void aLeaderThatTakesLongerThanAnElectionTimeoutToStartIsKept() {
+    try (TestLedger ledger = new TestLedger(root, 5)) {
+      CodeInjectionForTesting.put(
+          LEADER_STARTS,
+          (_, _, _) ->
+              new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, 1_200, TimeUnit.MILLISECONDS)
+                  .join());
+      ledger.stop(ledger.leader());
+
+      awaitCommit(ledger);
+    } finally {
+      CodeInjectionForTesting.remove(LEADER_STARTS);
+    }
+  }
+
+  private static void awaitCommit(TestLedger ledger) {
+    Change marker = new Change.Setting("marker", "set");
+    TestLedger.await(
+        () -> ledger.client.amend(marker).handle((_, failure) -> failure == null).join());
+  }
+}

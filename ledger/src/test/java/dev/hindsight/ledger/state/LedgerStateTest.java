@@ -1,0 +1,394 @@
+package dev.hindsight.ledger.state;
+
+import static dev.hindsight.ledger.Writes.LAYOUT;
+import static dev.hindsight.ledger.Writes.insert;
+import static dev.hindsight.ledger.Writes.iri;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Outcome.Reason;
+import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LedgerStateTest {
+  private final LedgerState state = new LedgerState(LAYOUT);
+  private final List<Holder> holders = Writes.incarnateAll(state::execute, 0);
+
+  private long version() {
+    return state.catalog().version();
+  }
+
+  private Command.Commit write(String subject, String predicate, List<Holder> by) {
+    return new Command.Commit(
+        insert(version(), subject, predicate, "o"), state.catalog().layout().epoch(), by, null, "");
+  }
+
+  private Command.Commit write() {
+    return write("s", "p", holders);
+  }
+
+  private Outcome amend(Change change) {
+    return state.execute(new Command.Amend(Writes.id(version()), change));
+  }
+
+  private Outcome update(long readVersion, ReadSet.Entry read) {
+    return state.execute(
+        new Command.Commit(
+            insert(version(), "x", "x", "x"),
+            LAYOUT.epoch(),
+            holders,
+            new ReadSet(readVersion, List.of(read)),
+            ""));
+  }
+
+  private static void assertRefused(Reason reason, Outcome outcome) {
+    assertEquals(reason, assertInstanceOf(Outcome.Refused.class, outcome).reason());
+  }
+
+  private static void assertCommitted(Outcome outcome) {
+    assertInstanceOf(Outcome.Committed.class, outcome);
+  }
+
+  @Test
+  void commitsAreLinkedShardByShard() {
+    List<Holder> both =
+        Stream.concat(holders.stream(), Writes.incarnateAll(state::execute, 1).stream()).toList();
+    Command.Commit first = write();
+    CommitRecord second = CommitRecord.builder().shard(0).shard(1).build(Writes.id(0));
+    state.execute(first);
+    amend(new Change.Setting("k", "v"));
+
+    assertEquals(
+        new Outcome.Committed(3, List.of(1L, 0L)), state.execute(Writes.commit(second, both)));
+    assertEquals(
+        List.of(new Link(1, 0, first.record().id()), new Link(3, 1, second.id())),
+        state.commits(0, 0).links());
+    assertEquals(List.of(new Link(3, 0, second.id())), state.commits(1, 0).links());
+  }
+
+  @Test
+  void aRepeatedWriteGetsItsVersionEvenIfItWouldNowBeRefused() {
+    Command.Commit write = write();
+    state.execute(write);
+    Writes.incarnateAll(state::execute, 0);
+
+    assertEquals(new Outcome.Committed(1, List.of()), state.execute(write));
+    assertEquals(
+        new Outcome.Committed(1, List.of()), state.execute(new Command.Abort(write.record().id())));
+    assertEquals(1, version());
+  }
+
+  @Test
+  void anAbortedWriteNeverCommits() {
+    Command.Commit write = write();
+
+    assertRefused(Reason.ABORTED, state.execute(new Command.Abort(write.record().id())));
+    assertRefused(Reason.ABORTED, state.execute(write));
+    state.execute(write());
+    IntStream.rangeClosed(0, SettledWrites.FLOOR_TICKS)
+        .forEach(_ -> state.execute(new Command.Tick()));
+    assertRefused(Reason.EXPIRED, state.execute(write));
+    assertTrue(state.commits(0, 0).isOrphan(write.record().id()));
+    assertCommitted(state.execute(write()));
+  }
+
+  @Test
+  void holdersMustBeAMajorityOfCurrentVoters() {
+    amend(new LayoutChange.AddFollower(0, "f"));
+    Holder follower = Writes.incarnate(state::execute, 0, "f");
+    Holder reborn = Writes.incarnate(state::execute, 0, "b");
+
+    for (Holder second : List.of(holders.get(0), holders.get(1), follower)) {
+      assertRefused(
+          Reason.STALE_HOLDERS, state.execute(write("s", "p", List.of(holders.get(0), second))));
+    }
+    assertCommitted(state.execute(write("s", "p", List.of(holders.get(0), reborn))));
+  }
+
+  @Test
+  void aLateCopyOfAStartDoesNotEndALaterLife() {
+    state.execute(new Command.Incarnate(0, "a", 1));
+    Outcome second = state.execute(new Command.Incarnate(0, "a", 2));
+
+    assertRefused(Reason.STALE_HOLDERS, state.execute(new Command.Incarnate(0, "a", 1)));
+    assertEquals(second, state.execute(new Command.Incarnate(0, "a", 2)));
+  }
+
+  @Test
+  void anIdempotencyKeyAppliesOnceAndOnlyToItsRequest() {
+    Function<String, Outcome> send =
+        key ->
+            state.execute(new Command.Commit(write().record(), LAYOUT.epoch(), holders, null, key));
+    assertEquals(new Outcome.Done(), state.execute(new Command.Recall("key 1")));
+    assertCommitted(send.apply("key 1"));
+
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), send.apply("key 1"));
+    assertEquals(new Outcome.Duplicate(1, List.of(0)), state.execute(new Command.Recall("key 1")));
+    assertRefused(Reason.INVALID, send.apply("key 2"));
+    assertCommitted(send.apply("other 1"));
+  }
+
+  @Test
+  void aGraphKeepsItsFirstHome() {
+    IntFunction<Outcome> assign =
+        store ->
+            state.execute(
+                Writes.commit(
+                    CommitRecord.builder().graph(iri("g"), store).build(Writes.id(0)), List.of()));
+
+    assertCommitted(assign.apply(1));
+    assertRefused(Reason.GRAPH_HOME, assign.apply(0));
+    assertRefused(Reason.INVALID, assign.apply(2));
+    assertRefused(
+        Reason.GRAPH_HOME,
+        state.execute(
+            new Command.Commit(
+                write().record(), LAYOUT.epoch(), holders, null, "", List.of(iri("g")))));
+  }
+
+  @Test
+  void aWriteThatWouldPassTheLimitOnGraphsIsRefused() {
+    CommitRecordBuilder graphs = CommitRecord.builder();
+    IntStream.range(0, LedgerState.MAX_GRAPHS).forEach(i -> graphs.graph(iri("g" + i), 0));
+
+    assertRefused(
+        Reason.INVALID, state.execute(Writes.commit(graphs.build(Writes.id(0)), List.of())));
+    assertEquals(2, state.catalog().graphs().size());
+  }
+
+  private Command.Commit newGraph(int number) {
+    return Writes.commit(
+        CommitRecord.builder().graph(iri(number + "g".repeat(12 << 20)), 0).build(Writes.id(0)),
+        List.of());
+  }
+
+  @Test
+  void aWriteThatWouldMakeTheCatalogTooLargeToSendIsRefused() {
+    assertCommitted(state.execute(write()));
+    IntStream.range(0, 3).forEach(number -> assertCommitted(state.execute(newGraph(number))));
+
+    assertRefused(Reason.INVALID, state.execute(newGraph(3)));
+    assertRefused(Reason.INVALID, state.execute(write("s", "p".repeat(3 << 20), holders)));
+    assertCommitted(state.execute(write()));
+  }
+
+  @Test
+  void anEarlierVersionsLogIsReplayedWholeAndItsPredicatesStayWritable() {
+    assertCommitted(state.execute(write()));
+    for (int number = 0; number < 4; number++) {
+      byte[] logged =
+          Codec.command(new Encoder(), new Command.EarlierCommit(newGraph(number))).toBytes();
+      assertCommitted(state.execute(Codec.command(new Decoder(logged))));
+    }
+
+    IntStream.range(0, 200).forEach(_ -> assertCommitted(state.execute(write())));
+    assertRefused(Reason.INVALID, state.execute(write("s", "new", holders)));
+  }
+
+  @Test
+  void anUpdateIsRefusedOnlyIfWhatItReadHasChanged() {
+    state.execute(write("s", "p", holders));
+    Term[] written = {iri("s"), iri("p"), iri("o")};
+    for (int bound = 0; bound < 8; bound++) {
+      Term[] read = new Term[3];
+      for (int at = 0; at < 3; at++) {
+        read[at] = (bound >> at & 1) == 0 ? null : written[at];
+      }
+      assertRefused(Reason.READ_CHANGED, update(0, ReadSet.Entry.of(read[0], read[1], read[2])));
+      assertCommitted(update(version(), ReadSet.Entry.of(read[0], read[1], read[2])));
+      if (bound != 0) {
+        read[Integer.numberOfTrailingZeros(bound)] = iri("other");
+        assertCommitted(update(0, ReadSet.Entry.of(read[0], read[1], read[2])));
+      }
+    }
+  }
+
+  @Test
+  void wholesaleWritesConflictWithEveryKey() {
+    ReadSet.Entry read = ReadSet.Entry.of(iri("s"), iri("p"), null);
+    for (CommitRecordBuilder big :
+        List.of(
+            CommitRecord.builder().deleteMany(1, iri("p"), 5),
+            CommitRecord.builder().deleteAny(1))) {
+      long before = version();
+      state.execute(Writes.commit(big.build(Writes.id(before)), List.of()));
+
+      assertRefused(Reason.READ_CHANGED, update(before, read));
+    }
+  }
+
+  @Test
+  void aReadOlderThanTheWindowIsJudgedByPredicate() {
+    state.execute(write("s", "p", holders));
+    IntStream.range(0, RecentWrites.WINDOW_WEIGHT / 2)
+        .forEach(_ -> state.execute(write("s", "busy", holders)));
+
+    assertRefused(Reason.READ_CHANGED, update(0, ReadSet.Entry.of(iri("s"), iri("p"), null)));
+    assertCommitted(update(1, ReadSet.Entry.of(iri("s"), iri("p"), null)));
+  }
+
+  @Test
+  void recordsAreTruncatedOnlyOnceAMajorityOfCurrentLivesHasAppliedThem() {
+    IntStream.range(0, ShardHistory.KEPT_FOR_STRAGGLERS + 10).forEach(_ -> state.execute(write()));
+    state.execute(new Command.Applied(holders.get(0), version()));
+    Holder reborn = Writes.incarnate(state::execute, 0, "a");
+    state.execute(new Command.Applied(holders.get(1), version()));
+    assertRefused(
+        Reason.STALE_HOLDERS, state.execute(new Command.Applied(holders.get(0), version())));
+    assertEquals(0, state.commits(0, 0).truncatedThrough());
+
+    state.execute(new Command.Applied(reborn, version()));
+    assertEquals(10, state.commits(0, 0).truncatedThrough());
+    assertEquals(List.of(), state.commits(0, 9).links());
+    assertEquals(11, state.commits(0, 10).links().getFirst().version());
+
+    state.execute(new Command.Applied(holders.get(2), version()));
+    assertEquals(version(), state.commits(0, 0).truncatedThrough());
+  }
+
+  @Test
+  void votersChangeOnlyOnceTheNewOnesHoldEverything() {
+    state.execute(write("s", "p", holders.subList(0, 2)));
+    Command.Commit staged = write();
+    assertCommitted(amend(new LayoutChange.AddVoter(0, "d")));
+    assertRefused(Reason.STALE_EPOCH, state.execute(staged));
+    assertRefused(Reason.STALE_HOLDERS, state.execute(write("s", "p", holders.subList(0, 2))));
+
+    Command early = new Command.Amend(Writes.id(version()), new LayoutChange.DropNode(0, "a"));
+    assertRefused(Reason.NOT_SETTLED, state.execute(early));
+    state.execute(new Command.Applied(Writes.incarnate(state::execute, 0, "d"), 1));
+    assertRefused(Reason.ABORTED, state.execute(early));
+    assertCommitted(amend(new LayoutChange.DropNode(0, "a")));
+  }
+
+  @Test
+  void aSplitShardTakesNoMoreWrites() {
+    state.execute(write());
+    assertCommitted(amend(new LayoutChange.SplitShard(0)));
+
+    assertRefused(Reason.STALE_EPOCH, state.execute(write()));
+    assertEquals(1, state.commits(2, 0).truncatedThrough());
+    assertRefused(Reason.NOT_SETTLED, amend(new LayoutChange.SplitShard(2)));
+  }
+
+  @Test
+  void aRestoreFinishesAWriteThatOnlyOneOfItsShardsHadApplied() {
+    WriteId lost = Writes.id(0);
+    WriteId orphan = Writes.id(0);
+    List<Command.Tail> tails =
+        LedgerAdmin.tails(
+            List.of(
+                new LedgerAdmin.ReplicaReport(
+                    0, 7, List.of(new Link(7, 0, lost)), Set.of(), List.of()),
+                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(), List.of()),
+                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(lost, orphan), List.of())));
+    Command restore =
+        new Command.Restore(
+            1,
+            LAYOUT.with(new LayoutChange.AddStore("added", List.of(Writes.REPLICAS))),
+            tails,
+            CommitRecord.builder()
+                .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
+                .build(lost),
+            List.of(new Change.Setting("new", "set")),
+            List.of());
+    state.execute(new Command.Amend(Writes.id(0), new Change.Setting("old", "set")));
+    assertEquals(Map.of("old", "set"), state.catalog().settings());
+    state.execute(restore);
+    state.execute(restore);
+
+    assertEquals(7 + LedgerState.RESTORE_GAP, version());
+    assertEquals(Map.of("new", "set"), state.catalog().settings());
+    assertEquals(7, state.catalog().lastCommit(0));
+    assertEquals(2, state.catalog().home(new Store(2, "added").graph()));
+    assertEquals(List.of(new Link(7, 0, lost)), state.commits(1, 0).links());
+    assertTrue(state.commits(1, 0).isOrphan(orphan));
+    assertEquals(0b10, state.catalog().summary().stores(iri("p")));
+    assertRefused(Reason.STALE_HOLDERS, state.execute(write()));
+  }
+
+  @Test
+  void aCopyRestartedFromSnapshotsNeverDiverges() {
+    Random random = new Random(7);
+    List<Holder> lives = new ArrayList<>(holders);
+    List<Command> sent = new ArrayList<>(List.of(write()));
+    LedgerState copy = state;
+    for (int step = 0; step < 3000; step++) {
+      if (step % 20 == 0) {
+        copy = LedgerState.decode(new Decoder(bytes(copy)));
+      }
+      int node = random.nextInt(3);
+      long past = Math.max(0, version() - random.nextInt(30));
+      Command command =
+          switch (random.nextInt(12)) {
+            case 0 -> new Command.Tick();
+            case 1 -> new Command.Incarnate(0, Writes.REPLICAS.get(node), random.nextLong());
+            case 2 -> new Command.Applied(lives.get(node), past);
+            case 3 -> sent.get(random.nextInt(sent.size()));
+            case 4 -> new Command.Abort(Writes.id(past));
+            case 5 ->
+                new Command.Amend(
+                    Writes.id(past),
+                    random.nextBoolean()
+                        ? new LayoutChange.AddVoter(0, "d")
+                        : new LayoutChange.DropNode(0, "d"));
+            default ->
+                new Command.Commit(
+                    insert(past, "s" + random.nextInt(50), "p" + node, "o"),
+                    state.catalog().layout().epoch(),
+                    List.copyOf(lives),
+                    random.nextBoolean()
+                        ? null
+                        : new ReadSet(past, List.of(ReadSet.Entry.of(iri("s1"), null, null))),
+                    random.nextBoolean() ? "" : "k" + random.nextInt(500));
+          };
+      sent.add(command);
+      Outcome outcome = state.execute(command);
+      if (command instanceof Command.Incarnate start
+          && outcome instanceof Outcome.Incarnation life) {
+        lives.set(
+            Writes.REPLICAS.indexOf(start.node()), new Holder(0, start.node(), life.incarnation()));
+      }
+      Outcome copied =
+          copy.execute(Codec.command(new Decoder(Codec.command(new Encoder(), command).toBytes())));
+      assertEquals(
+          outcome, Codec.outcome(new Decoder(Codec.outcome(new Encoder(), copied).toBytes())));
+    }
+    assertArrayEquals(bytes(state), bytes(copy));
+    assertTrue(version() > 500);
+  }
+
+  private static byte[] bytes(LedgerState state) {
+    Encoder out = new Encoder();
+    state.encode(out);
+    return out.toBytes();
+  }
+}
