@@ -10,6 +10,7 @@ import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Forks;
+import dev.hindsight.faults.model.Stock;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -50,6 +51,9 @@ record Service(History history, Verdict verdict) {
   }
 
   private void check(Change change, Exchange attempt) {
+    if (attempt.code().equals(Exchange.BY_COMMAND)) {
+      return;
+    }
     check(attempt, false, Exchange.DEADLINE_SECONDS);
     if (!metHealthyGateway(attempt)) {
       return;
@@ -183,7 +187,8 @@ record Service(History history, Verdict verdict) {
     boolean namesCause =
         switch (failure.code()) {
           case "STORE_UNREACHABLE" ->
-              history.stores().stream().anyMatch(failure.detail()::contains);
+              Stream.concat(history.stores().stream(), Stream.of(Stock.STORE))
+                  .anyMatch(failure.detail()::contains);
           case "LEDGER_UNREACHABLE", "DEADLINE", "VERSION_GONE", "NOT_READY", "OVERLOADED" -> true;
           case Exchange.NOT_APPLIED, Exchange.OUTCOME_UNKNOWN -> !isQuery;
           default -> false;

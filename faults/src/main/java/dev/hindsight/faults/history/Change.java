@@ -11,12 +11,15 @@ public sealed interface Change {
         || this instanceof Unload
         || this instanceof LoadFixtures
         || this instanceof LoadRoll
+        || this instanceof Restock
         || (this instanceof Graph graph && graph.method() != Graph.Method.DELETE);
   }
 
-  /** A bulk delete has no room for one, and a graph's would go with the next PUT. */
+  /**
+   * A bulk delete has no room for one, and a graph's or a store's would go when that is replaced.
+   */
   default boolean leavesReceipt() {
-    return !(this instanceof Unload || this instanceof Graph);
+    return !(this instanceof Unload || this instanceof Graph || this instanceof Restock);
   }
 
   /** Entries with consecutive numbers, which are added together and removed together. */
@@ -43,6 +46,20 @@ public sealed interface Change {
       return method == Method.POST
           ? new Contents(before.first() + before.count(), after.count() - before.count(), 1)
           : after;
+    }
+  }
+
+  /**
+   * Changes all that the store of stock holds, which is numbered lots.
+   *
+   * @param version for a rollback, the version to go back to
+   */
+  record Restock(Step step, Range before, Range after, long version) implements Change {
+    /** A drop is made by a command, which names no version. */
+    public enum Step {
+      REPLACE,
+      ROLLBACK,
+      DROP
     }
   }
 

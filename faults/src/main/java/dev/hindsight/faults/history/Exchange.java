@@ -33,6 +33,9 @@ public record Exchange(
   /** The response was whole, but not in the documented form. */
   public static final String MALFORMED = "(malformed)";
 
+  /** It was a command, so its version is unknown. */
+  public static final String BY_COMMAND = "(by a command)";
+
   public static final String NOT_APPLIED = "WRITE_NOT_APPLIED";
   public static final String OUTCOME_UNKNOWN = "WRITE_OUTCOME_UNKNOWN";
 

@@ -28,6 +28,8 @@ public record View(Shape shape, long key, int hidden) {
     REACH,
     /** The length of each text that is written only to fill the commit feed. */
     BALLAST,
+    /** All lots in the store that is replaced, rolled back and dropped. */
+    STOCK,
     /** Every triple of one entry. */
     ENTRY,
     /** Every note: megabytes, streamed. */
@@ -55,6 +57,7 @@ public record View(Shape shape, long key, int hidden) {
   public static final View SCAN = new View(Shape.SCAN, 0);
   public static final View ROLL = new View(Shape.ROLL, 0);
   public static final View BALLAST = new View(Shape.BALLAST, 0);
+  public static final View STOCK = new View(Shape.STOCK, 0);
   public static final View BALANCES = new View(Shape.BALANCES, 0);
 
   /**

@@ -41,6 +41,7 @@ public enum Fault {
   MIRROR,
   UPSET_CHANGE,
   ADD_STORE,
+  STORE_LIFE,
   ADD_GATEWAY,
   REPLACE,
   REPLACE_LEDGER,

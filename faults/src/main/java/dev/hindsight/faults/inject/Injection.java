@@ -145,6 +145,7 @@ final class Injection {
       case MIRROR -> copies().mirror();
       case UPSET_CHANGE -> copies().upset();
       case ADD_STORE -> nodes().addStore();
+      case STORE_LIFE -> nodes().storeLife();
       case ADD_GATEWAY -> nodes().addGateway();
       case REPLACE -> operator().replace(victim());
       case REPLACE_LEDGER -> operator().replace(any(status.withRole("ledger")));

@@ -2,8 +2,10 @@ package dev.hindsight.faults.inject;
 
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Workload;
+import dev.hindsight.faults.model.Stock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -15,11 +17,32 @@ record NodeChanges(Operator operator, Workload workload, Status status, Splittab
 
   void addStore() throws IOException, InterruptedException {
     String store = "added" + (status.stores().size() + 1);
+    addStore(store);
+    workload.requests().addStore(store);
+  }
+
+  /**
+   * Adds a store, replaces its content, rolls that back, and drops it. A gateway is stopped over
+   * the drop, so that it comes back to a serving copy which still has the store.
+   */
+  void storeLife() throws IOException, InterruptedException {
+    addStore(Stock.STORE);
+    Nemesis.awaitReady(operator.cluster());
+    workload.stock().loadWronglyAndUndo(random);
+    String gateway = Choices.any(status.withRole("gateway"), random);
+    operator.victims().add(gateway);
+    operator.run("stop", gateway);
+    workload.stock().drop(() -> operator.run("drop-store", Stock.STORE));
+    operator.cluster().start(List.of(gateway));
+    Nemesis.awaitReady(operator.cluster());
+    workload.stock().readEverywhere();
+  }
+
+  private void addStore(String store) throws IOException, InterruptedException {
     int replicas = status.voters(status.shards().getFirst()).size();
     String nodes =
         String.join(",", Choices.shuffled(status.withRole("replica"), random).subList(0, replicas));
     operator.run("add-store", store, "--replicas", String.valueOf(replicas), "--on", nodes);
-    workload.requests().addStore(store);
   }
 
   void addGateway() throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Gateways.Request;
 import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Requests;
+import dev.hindsight.faults.model.Stock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,6 +126,9 @@ final class Recorder {
     String type = change.isBulk() ? "application/n-quads" : "application/sparql-update";
     if (change instanceof Change.Unload) {
       target += "delete=true&";
+    } else if (change instanceof Change.Restock restock) {
+      target = Stock.target(restock);
+      type = "application/n-triples";
     } else if (change instanceof Change.Graph graph) {
       method = graph.method().name();
       target = requests.graphTarget(graph.graph(), change.isBulk());
@@ -154,6 +158,12 @@ final class Recorder {
     Write write = new Write(id, change, List.copyOf(attempts));
     writes.add(write);
     return write;
+  }
+
+  /** Notes a change that a command made between two times. */
+  void commanded(Change change, long start, long end) {
+    Exchange command = new Exchange(start, end, 0, 0, Exchange.BY_COMMAND, "", "", 0);
+    writes.add(new Write(writeIds.incrementAndGet(), change, List.of(command)));
   }
 
   /** Writes data without which the run cannot go on. */

@@ -69,6 +69,7 @@ public final class Workload implements AutoCloseable {
   private final Recorder recorder;
   private final Transfers transfers;
   private final RightsClient rights;
+  private final StockClient stock;
   private final Rebuilds rebuilds;
   private final Setting setting;
   private final GraphClient graphs;
@@ -97,6 +98,7 @@ public final class Workload implements AutoCloseable {
     recorder = new Recorder(gateways, requests);
     transfers = new Transfers(gateways, recorder, this::fresh);
     rights = new RightsClient(gateways, recorder, requests);
+    stock = new StockClient(gateways, recorder, clock);
     rebuilds = new Rebuilds(gateways);
     graphs = new GraphClient(gateways, recorder);
     tokens = new TokenClient(gateways, requests);
@@ -135,6 +137,7 @@ public final class Workload implements AutoCloseable {
     startOnStores(readsPerSecond);
     stream(readsPerSecond / 10, random -> ask(entryView(random), anyMode(random)));
     stream(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
+    stream(2, random -> ask(View.STOCK, anyMode(random)));
     stream(0.25, this::medium);
     stream(1, _ -> () -> rebuilds.look(gateways.choose()));
     List<Integer> masks = requests.homes().hiddenMasks();
@@ -284,6 +287,10 @@ public final class Workload implements AutoCloseable {
     for (int gateway : gateways.inUse()) {
       recorder.read(gateway, new View(Shape.NOTHING, 0), Mode.UNCACHED);
     }
+  }
+
+  public StockClient stock() {
+    return stock;
   }
 
   public Requests requests() {

@@ -62,6 +62,8 @@ public final class Effects {
       }
       case Change.Increment(int counter) -> effects.credit(counter, 1);
       case Change.Enlist(int group) -> effects.add(new View(Shape.CELL, group), Digest.ofNumber(1));
+      case Change.Restock(_, Range before, Range after, _) ->
+          effects.add(View.STOCK, Stock.rows(after).minus(Stock.rows(before)));
       case Change.Audit _ -> {}
       case Change.Graph(_, int graph, Change.Contents before, Change.Contents after) -> {
         Digest difference = Graphs.rows(after).minus(Graphs.rows(before));
@@ -84,6 +86,7 @@ public final class Effects {
           Change.LoadRoll _,
           Change.Retag _,
           Change.Ballast _,
+          Change.Restock _,
           Change.Swap _,
           Change.Load _,
           Change.Graph _,
@@ -95,7 +98,8 @@ public final class Effects {
   /** What one row of CSV, with the run's prefix taken out of it, adds to an answer's digest. */
   public static Digest ofRow(View view, String row) {
     return switch (view.shape()) {
-      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, NOTHING -> Digest.ofRow(row);
+      case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING ->
+          Digest.ofRow(row);
       case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, TAGS ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);

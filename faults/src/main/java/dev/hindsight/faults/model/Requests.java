@@ -70,6 +70,7 @@ public final class Requests {
       case HOMES -> expand("SELECT ?g ?p {GRAPH ?g {<~entry/%d> ?p ?o}}".formatted(key));
       case REACH ->
           expand("SELECT ?o {<~entry/%d> (<~about>|<~cites>|<~note>)+ ?o}".formatted(key));
+      case STOCK -> expand(Stock.QUERY);
       case BALLAST -> expand(Ballast.QUERY);
       case ENTRY -> expand("SELECT ?p ?o {<~entry/%d> ?p ?o}".formatted(key));
       case SCAN -> expand("SELECT ?e ?note {?e <~note> ?note}");
@@ -140,6 +141,7 @@ public final class Requests {
                   .formatted(
                       block(List.of(quad((int) removed, Ballast.triple(removed)))),
                       block(List.of(quad((int) added, Ballast.triple(added)), receipt)));
+          case Change.Restock restock -> Stock.body(restock);
           case Change.Load(Range added) -> lines(with(receipt, quads(added)));
           case Change.Unload(Range removed) -> lines(quads(removed));
           case Change.Graph graph ->
