@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +30,8 @@ public final class Sizes {
   /** A merged copy's bytes over its extracts', each of which has a dictionary of its own. */
   private static final double USUAL_MERGING = 0.89;
 
+  private static final double MOST_STRETCH_OF_GROWTH = 4;
+
   private static final double BEST_MERGING = 0.8;
 
   /** The estimated and the real bytes of some of a store. */
@@ -38,6 +40,14 @@ public final class Sizes {
 
     public Measure plus(Measure other) {
       return new Measure(estimated + other.estimated, real + other.real);
+    }
+
+    /** What another estimate for the same store comes to. */
+    double bytes(double estimate) {
+      // Counts that a rebuilt ledger has lost give a huge stretch, which says nothing of growth.
+      return estimate >= estimated
+          ? real + (estimate - estimated) * Math.min(stretch(), MOST_STRETCH_OF_GROWTH)
+          : real * estimate / estimated;
     }
 
     /** The real bytes for each estimated one. It is near 1 while they are few. */
@@ -51,6 +61,7 @@ public final class Sizes {
 
   private double merging = USUAL_MERGING;
   private Scope measuredScope = Scope.NOTHING;
+  private boolean merged;
 
   /** For one predicate of one store, before any has been measured. */
   public static double estimate(Catalog catalog, int store, Term predicate) {
@@ -61,21 +72,25 @@ public final class Sizes {
         + (literals ? BYTES_PER_LITERAL : BYTES_PER_OTHER_OBJECT) * counts.objects().distinct();
   }
 
-  public static long bytes(Catalog catalog, Scope scope, IntToDoubleFunction stretch) {
+  public static long bytes(Catalog catalog, Scope scope, IntFunction<Measure> measures) {
     return catalog.layout().stores().stream()
         .mapToLong(
-            store ->
-                (long) (estimate(catalog, scope, store.id()) * stretch.applyAsDouble(store.id())))
+            store -> (long) measures.apply(store.id()).bytes(estimate(catalog, scope, store.id())))
         .sum();
   }
 
   public synchronized long bytes(Catalog catalog, Scope scope) {
-    return bytes(catalog, scope, store -> measure(store).stretch());
+    return bytes(catalog, scope, this::measure);
   }
 
   /** The scope that was last built from extracts. */
   public synchronized Scope measuredScope() {
     return measuredScope;
+  }
+
+  /** Whether that build came as far as its merge, so that its size is certain. */
+  public synchronized boolean wasMerged() {
+    return merged;
   }
 
   /** What that build measured, by the id of each store. */
@@ -95,6 +110,7 @@ public final class Sizes {
   }
 
   synchronized void merged(long extractBytes, long mergedBytes) {
+    merged = true;
     if (extractBytes >= LEAST_TELLING_BYTES) {
       merging = Math.max(BEST_MERGING, (double) mergedBytes / extractBytes);
     }
@@ -105,6 +121,7 @@ public final class Sizes {
     if (!scope.equals(measuredScope)) {
       measuredScope = scope;
       lastBuild.clear();
+      merged = false;
     }
     lastBuild.put(store, new Measure(estimate(catalog, scope, store), (double) bytes));
   }

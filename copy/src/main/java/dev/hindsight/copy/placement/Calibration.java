@@ -33,21 +33,18 @@ final class Calibration {
     return store < measures.size() ? measures.get(store) : Measure.NONE;
   }
 
-  /** A store's real bytes over their estimate, in all scopes together. */
-  double stretch(int store) {
+  /** What was measured of a store, in all scopes together. */
+  Measure total(int store) {
     return measured.values().stream()
         .map(measures -> of(measures, store))
-        .reduce(Measure.NONE, Measure::plus)
-        .stretch();
+        .reduce(Measure.NONE, Measure::plus);
   }
 
   /** By the scope's own build, as far as there was one. */
   long bytes(Scope scope, Catalog catalog) {
     List<Measure> own = measured.getOrDefault(Report.print(scope), List.of());
     return Sizes.bytes(
-        catalog,
-        scope,
-        store -> of(own, store).real() > 0 ? of(own, store).stretch() : stretch(store));
+        catalog, scope, store -> of(own, store).real() > 0 ? of(own, store) : total(store));
   }
 
   /** The most by which a group has turned out larger than its pieces' sizes say. */
@@ -55,7 +52,7 @@ final class Calibration {
     return groups.stream()
         .map(Group::scope)
         .mapToDouble(
-            scope -> bytes(scope, catalog) / (1.0 + Sizes.bytes(catalog, scope, this::stretch)))
+            scope -> bytes(scope, catalog) / (1.0 + Sizes.bytes(catalog, scope, this::total)))
         .reduce(1, Math::max);
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Placer {
   /** Of a gateway's limit. The rest is for growth, and for bulk loads on their way in. */
-  static final double FILLED = 0.85;
+  static final double FILLED = 0.92;
 
   /** A group past this share of the limit is packed anew before its holders have to drop it. */
-  private static final double OUTGROWN = 0.97;
+  private static final double OUTGROWN = 0.99;
 
-  /** Groups miss their estimates by about this much, which the spare room absorbs. */
-  private static final double USUAL_OVERRUN = 1.08;
+  /** Until it has been merged, a group's size is a guess, and a build is worth finishing. */
+  private static final double SURELY_OUTGROWN = 1.08;
+
+  /** What a change must save for ending every copy: at least, for each GiB, and during builds. */
+  private static final double REBUILD_SAVING = 0.08;
+
+  private static final double REBUILD_SAVING_PER_GIB = 0.25;
+  private static final double REBUILD_SAVING_WHILE_BUILDING = 0.5;
+
+  /** The spare room absorbs so much of an estimate's error. */
+  private static final double USUAL_OVERRUN = 1.05;
 
   /** A gateway that is silent for fewer rounds is only paused or restarting. */
   static final int ROUNDS_UNTIL_GONE = 36;
@@ -82,8 +92,8 @@ final class Placer {
     calibration.learn(reports.values());
     long copiedStores =
         reports.values().stream().mapToLong(Report::copiedStores).reduce(-1, (a, b) -> a & b);
-    Pieces pieces = new Pieces(catalog, copiedStores, calibration::stretch);
-    List<String> cramped = cramped(present, pieces.bytes(pieces.of(Scope.whole(-1))));
+    Pieces pieces = new Pieces(catalog, copiedStores, store -> calibration.total(store).stretch());
+    List<String> cramped = cramped(present, calibration.bytes(Scope.whole(copiedStores), catalog));
     if (cramped.isEmpty()) {
       fresh = new Traffic();
       history.seen().clear();
@@ -103,17 +113,23 @@ final class Placer {
     List<Scope> sound =
         seated.stream()
             .map(Group::scope)
-            .filter(scope -> pieces.mayCopy(scope) && bytes(scope, catalog) <= OUTGROWN * limit)
+            .filter(scope -> pieces.mayCopy(scope) && fits(scope, catalog, limit))
             .toList();
     String fault = fault(seated, sound, seating);
 
     Traffic latest = fresh;
     fresh = new Traffic();
     latest.trim();
-    Search trial = new Search(new Workload(latest, pieces), seating, seated);
+    double rebuildSaving =
+        REBUILD_SAVING
+            + Math.min(1, REBUILD_SAVING_PER_GIB * limit / (1 << 30))
+            + (reports.values().stream().anyMatch(Report::building)
+                ? REBUILD_SAVING_WHILE_BUILDING
+                : 0);
+    Search trial = new Search(new Workload(latest, pieces), seating, seated, rebuildSaving);
     wins = proposal != null && trial.isWorthChangingTo(proposal) ? wins + 1 : 0;
     remember(latest);
-    Search search = new Search(new Workload(history, pieces), seating, seated);
+    Search search = new Search(new Workload(history, pieces), seating, seated, rebuildSaving);
     if (fault != null || isSearchDue(search)) {
       long room =
           (long)
@@ -166,13 +182,19 @@ final class Placer {
     return requireNonNull(reports.get(gateway));
   }
 
-  private long bytes(Scope scope, Catalog catalog) {
+  private boolean fits(Scope scope, Catalog catalog, long limit) {
     long print = Report.print(scope);
-    return reports.values().stream()
-        .filter(report -> report.held() == print)
-        .mapToLong(Report::bytes)
-        .min()
-        .orElseGet(() -> calibration.bytes(scope, catalog));
+    OptionalLong held =
+        reports.values().stream()
+            .filter(report -> report.held() == print)
+            .mapToLong(Report::bytes)
+            .min();
+    boolean certain =
+        held.isPresent()
+            || reports.values().stream()
+                .anyMatch(each -> each.measured() == print && each.merged());
+    return held.orElseGet(() -> calibration.bytes(scope, catalog))
+        <= (certain ? OUTGROWN : SURELY_OUTGROWN) * limit;
   }
 
   /** Why the present groups cannot stay as they are, whatever the queries. */

@@ -16,6 +16,7 @@ import java.util.List;
  * @param bytes what that takes
  * @param measured the print of the scope that it last built from extracts
  * @param measures what that build measured, by store
+ * @param merged whether it came as far as its merge
  * @param answers how many came from where, by the ordinal of {@code Served}
  */
 public record Report(
@@ -27,6 +28,7 @@ public record Report(
     boolean building,
     long measured,
     List<Sizes.Measure> measures,
+    boolean merged,
     List<Long> answers,
     String reason) {
 
@@ -45,6 +47,7 @@ public record Report(
         .bool(building)
         .fixed(measured)
         .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
+        .bool(merged)
         .list(answers, Encoder::number)
         .string(reason);
   }
@@ -59,6 +62,7 @@ public record Report(
         in.bool(),
         in.fixed(),
         in.list(_ -> new Sizes.Measure(in.real(), in.real())),
+        in.bool(),
         in.list(Decoder::number),
         in.string());
   }

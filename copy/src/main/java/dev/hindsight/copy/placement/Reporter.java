@@ -114,6 +114,7 @@ public final class Reporter {
         status.building() != null,
         Report.print(sizes.measuredScope()),
         sizes.measures(),
+        sizes.wasMerged(),
         answers.get(),
         status.reason());
   }

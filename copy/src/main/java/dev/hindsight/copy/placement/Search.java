@@ -18,10 +18,8 @@ final class Search {
   /** How many of the present groups may be packed anew. */
   private static final int[] REPACKED = {0, 1, 2, 4, MOST_GROUPS};
 
-  /** A change must save this share of a query's cost, and this much more if all must rebuild. */
+  /** A change must save this share of a query's cost, and more for the copies that it ends. */
   private static final double LEAST_SAVING = 0.02;
-
-  private static final double SAVING_PER_REBUILD = 0.08;
 
   private static final double SAVING_PER_GROUP = 0.005;
 
@@ -34,9 +32,15 @@ final class Search {
   private final Pieces pieces;
   private final Seating seating;
   private final List<Group> present;
+  private final double rebuildSaving;
 
-  /** The present groups list only holders that are to be seated. */
-  Search(Workload workload, Seating seating, List<Group> present) {
+  /**
+   * A search from the present groups, which list only holders that are to be seated.
+   *
+   * @param rebuildSaving the share of a query's cost that would be worth all gateways' copies
+   */
+  Search(Workload workload, Seating seating, List<Group> present, double rebuildSaving) {
+    this.rebuildSaving = rebuildSaving;
     this.workload = workload;
     this.seating = seating;
     this.present = present;
@@ -145,7 +149,7 @@ final class Search {
             .map(at -> Math.min(seats[at], incumbents(scopes.get(at)).size()))
             .sum();
     int losing = IntStream.of(seatsOf(present)).sum() - staying;
-    return cost * (1 + LEAST_SAVING + SAVING_PER_REBUILD * losing / seating.gateways().size());
+    return cost * (1 + LEAST_SAVING + rebuildSaving * losing / seating.gateways().size());
   }
 
   private List<String> incumbents(Scope scope) {

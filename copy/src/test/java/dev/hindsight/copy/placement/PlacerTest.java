@@ -46,7 +46,7 @@ class PlacerTest {
           Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("a"))))),
           0,
           PREDICATES);
-  private long limit = 12 * bytes(scope(0));
+  private long limit = 11 * bytes(scope(0));
   private Sizes.Measure measure = Sizes.Measure.NONE;
   private Placer placer = new Placer(ZONES);
   private Groups groups = Groups.NONE;
@@ -75,7 +75,7 @@ class PlacerTest {
   }
 
   private long bytes(Scope scope) {
-    return Sizes.bytes(catalog, scope, _ -> 1);
+    return Sizes.bytes(catalog, scope, _ -> Sizes.Measure.NONE);
   }
 
   /** One busy shape on predicate 0, and some families of shapes on 8 predicates each. */
@@ -106,6 +106,7 @@ class PlacerTest {
                 false,
                 0,
                 List.of(measure),
+                true,
                 List.of(),
                 ""));
       }
@@ -250,12 +251,20 @@ class PlacerTest {
     rounds(2, 1, 9, 17);
     catalog = loaded(catalog, 1, 4);
     rounds(1, 1, 9, 17);
-    assertTrue(groups.wanted().stream().allMatch(group -> bytes(group.scope()) <= limit * 0.97));
+    assertTrue(groups.wanted().stream().allMatch(group -> bytes(group.scope()) <= limit));
 
     measure = new Sizes.Measure(1e12, 2e12);
     rounds(1, 1, 9, 17);
     assertFalse(groups.wanted().isEmpty());
     assertTrue(groups.wanted().stream().allMatch(group -> 2 * bytes(group.scope()) <= limit));
+  }
+
+  @Test
+  void countsThatALedgerLostDoNotMakeSmallDataLookLarge() {
+    limit *= 20;
+    measure = new Sizes.Measure(0, 5 << 20);
+    rounds(3, 1, 9);
+    assertEquals(Groups.NONE, groups);
   }
 
   @Test
