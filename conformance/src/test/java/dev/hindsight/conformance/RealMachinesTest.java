@@ -159,14 +159,15 @@ class RealMachinesTest {
     assertEquals("true\n", succeeds("query", url, trust, admin, "--cache", "off", ask));
 
     checkChangingCertificates(out, port, admin);
-    succeeds("cluster", "set", "--dir", out, "--allow-address", "http://127.0.0.1:" + (port + 3));
+    succeeds("cluster", "set", "--dir", out, "--allow-address", "https://127.0.0.1:" + port);
+    // It is allowed, and fails only because the gateway does not trust its own certificate.
     failsWith(
         "SERVICE_FAILED",
         "query",
         url,
         trust,
         admin,
-        "ASK { SERVICE <http://127.0.0.1:%d> { ?s ?p ?o } }".formatted(port + 3));
+        "ASK { SERVICE <https://127.0.0.1:%d> { ?s ?p ?o } }".formatted(port));
     checkAStoppingGatewayFinishesALoad(out, port);
     String audit = Files.readString(folder.resolve("node-1/data/audit.jsonl"));
     assertTrue(audit.contains("cluster drain node-1") && audit.contains("POST /load"), audit);
