@@ -166,7 +166,9 @@ class BalancersTest {
         awaitTraffic();
         System.out.printf("%s: %d rounds; the kill failed %s%n", program, rounds.get(), failures);
         assertTrue(failures.size() <= CLIENTS, failures::toString);
-        assertTrue(failures.stream().allMatch(each -> each.contains("502")), failures::toString);
+        // On a connection that has been used before, HAProxy closes it too, and sends no status.
+        String told = program.equals("nginx") ? ".*status 502" : ".*(status 502|received no bytes)";
+        assertTrue(failures.stream().allMatch(each -> each.matches(told)), failures::toString);
       } finally {
         stopped = true;
         balancer.destroyForcibly();
