@@ -239,9 +239,12 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
-  void aSilentGatewayIsReportedWithTheOthers() {
+  void aLostNodeIsNamedAndASilentGatewayNamesTheOthers() {
     browser.awaitText("#health", "ready");
     browser.hurryClock();
+    cluster.hubIsReady = false;
+    browser.awaitText("#outage", "Not ready: hub");
+    cluster.hubIsReady = true;
     browser.script(
         "window.fetch = (_, { signal }) =>"
             + " new Promise((_, fail) => signal?.addEventListener('abort', fail))");

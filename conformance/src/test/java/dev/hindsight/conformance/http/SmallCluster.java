@@ -44,6 +44,9 @@ final class SmallCluster implements AutoCloseable {
 
   final LocalNetworks networks = new LocalNetworks();
 
+  /** What gateways are told of the one node. */
+  volatile boolean hubIsReady = true;
+
   private final ArrayDeque<AutoCloseable> parts = new ArrayDeque<>();
   private final Path folder;
 
@@ -148,11 +151,13 @@ final class SmallCluster implements AutoCloseable {
     return keep(RemoteLedger.connect(networks.start("operator-" + parts.size()), HUB));
   }
 
-  private static final class OnlyHub implements Fleet {
+  private final class OnlyHub implements Fleet {
     @Override
     public CompletableFuture<List<Member>> ask() {
       return CompletableFuture.completedFuture(
-          List.of(new Member("hub", List.of("ledger"), true, true, 1, 2, Integer.MAX_VALUE)));
+          List.of(
+              new Member(
+                  "hub", List.of("ledger"), hubIsReady, hubIsReady, 1, 2, Integer.MAX_VALUE)));
     }
 
     @Override
