@@ -29,7 +29,9 @@ public final class PreparedPlan {
           sources,
           built,
           operator,
-          sources.isAllLocal() ? Served.COPY : built.readsCopy() ? Served.MIXED : Served.STORES);
+          sources.isAllLocal() && !built.asksStores()
+              ? Served.COPY
+              : built.readsCopy() ? Served.MIXED : Served.STORES);
     }
   }
 

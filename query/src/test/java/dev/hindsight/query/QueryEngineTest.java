@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.Outline;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -222,6 +224,33 @@ class QueryEngineTest {
     check("SELECT ?x { ?x :p+ ?x }", "a", "b", "c");
     check("SELECT ?x { ?x :p?/:q 1 }", "b", "c");
     check("SELECT ?y { VALUES ?x { :z } ?x :p* ?y }");
+  }
+
+  @Test
+  void aPathFromAKnownNodeNeedsOnlyItsOwnPredicateOfACopy() {
+    insert(0, "a p b", "a q 1", "z r 1");
+    insert(2, "b p c", "c q 1");
+    ServingCopy named = stores.copy(predicate -> predicate == null ? 0 : -1L);
+    String known = "?x :q 1 . ?x :q ?n . ?x :p* ?y";
+    Map.of(
+            known,
+            List.of("a", "b", "c", "c"),
+            "VALUES ?y { :c :z :none } " + known,
+            List.of("c", "c"),
+            "VALUES ?y { :z :none } ?x :r 1 . ?x :r ?n . ?x :p* ?y",
+            List.of("z"))
+        .forEach(
+            (where, expected) -> {
+              Query query =
+                  stores
+                      .query(
+                          Queries.parse(PREFIX + "SELECT ?y { " + where + " } ORDER BY ?y", null))
+                      .on(named);
+              assertTrue(query.isLocal(Outline.of(query.shape())), where);
+              for (int seed = 0; seed < 100; seed++) {
+                assertEquals(expected, text(stores.select(query, new Random(seed))), where);
+              }
+            });
   }
 
   @Test

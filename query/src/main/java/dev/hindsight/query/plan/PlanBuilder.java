@@ -32,8 +32,10 @@ public final class PlanBuilder {
    *
    * @param readsCopy whether it reads the serving copy
    * @param restricted whether the copy must then hide the stores that may not be read
+   * @param asksStores whether it sends a fragment
    */
-  public record Built(Plan plan, int slots, boolean readsCopy, boolean restricted) {}
+  public record Built(
+      Plan plan, int slots, boolean readsCopy, boolean restricted, boolean asksStores) {}
 
   private final Choices choices;
   private final Sources sources;
@@ -43,6 +45,7 @@ public final class PlanBuilder {
   private int slots;
   private boolean readsCopy;
   private boolean restricted;
+  private boolean asksStores;
 
   /** The parameters of the fragment being built; null at the gateway. */
   private @Nullable BitSet shipped;
@@ -69,7 +72,8 @@ public final class PlanBuilder {
             outline.root(),
             Bound.NOTHING,
             new Demand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
-    return new Built(plan, builder.slots, builder.readsCopy, builder.restricted);
+    return new Built(
+        plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores);
   }
 
   private Plan block(Block block, Bound entry, Demand demand) {
@@ -211,6 +215,7 @@ public final class PlanBuilder {
             demand.rows(),
             demand.forgets(),
             route == null ? null : Lookup.of(item, route, keys));
+    asksStores = true;
     Plan sent = new Plan.External(leaves.remote(dispatch));
     return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
   }

@@ -130,6 +130,11 @@ public final class Sources {
             || walk.checks(walk.closure().subject())
             || walk.checks(walk.closure().object())) {
           masks[item.id()] |= stores;
+        }
+        // Nor does one that can start from a known node count as needing every predicate.
+        if (!(item.operation() instanceof Operation.Walk walk)
+            || nested == walk.step()
+            || (walk.checks(walk.closure().subject()) && walk.checks(walk.closure().object()))) {
           fetched.set(item.id(), fetched.get(item.id()) || !isLocal(nested));
         }
       }
