@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** Makes the operators that reach beyond the gateway. */
 record GatewayLeaves(Catalog catalog) implements Leaves {
+  /** No index leads from a graph to its triples, so each probe may cost a scan of its store. */
+  private static final int MOST_PROBED_GRAPHS = 256;
+
   @Override
   public Operator remote(Dispatch dispatch) {
     return new RemoteOperator(catalog, dispatch, false);
@@ -25,7 +28,16 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   @Override
-  public Operator graphNames(int slot) {
+  public Operator graphNames(int slot, Operator probe, Operator scan) {
+    Operator names = possibleNames(slot);
+    return (run, input, sink) ->
+        candidates(((QueryRun) run).query()).limit(MOST_PROBED_GRAPHS + 1).count()
+                > MOST_PROBED_GRAPHS
+            ? scan.run(run, input, sink)
+            : names.run(run, input, named -> probe.run(run, named, sink));
+  }
+
+  private static Operator possibleNames(int slot) {
     return new HashJoinOperator(
         (run, unit, sink) -> {
           int[] names =

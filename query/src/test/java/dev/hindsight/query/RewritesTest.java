@@ -83,6 +83,22 @@ class RewritesTest {
     assertTrue(stats.getFirst().work().cells() < 100, stats.getFirst().work()::toString);
   }
 
+  @Test
+  void listingGraphsReadsEachQuadOnce() {
+    List<RunStats> stats = new ArrayList<>();
+    String query =
+        "SELECT ?n (COUNT(*) AS ?graphs) { GRAPH ?g { SELECT (COUNT(*) AS ?n) { ?s <urn:x:note> ?o } } } GROUP BY ?n ORDER BY ?n";
+
+    assertEquals(
+        List.of(
+            List.of(Term.integer(0), Term.integer(DOCUMENTS / 2)),
+            List.of(Term.integer(1), Term.integer(DOCUMENTS / 2))),
+        federation.select(new QueryEngine(federation, Endpoints.NONE), query, stats));
+    assertTrue(
+        stats.getFirst().work().probes() < DOCUMENTS + 100, stats.getFirst().work()::toString);
+    assertEquals(10, federation.select("SELECT ?g { GRAPH ?g {} } LIMIT 10").size());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = " => ",

@@ -231,8 +231,15 @@ final class CostModel {
       }
       case Operation.Values values ->
           new Effect(joined(item, flow, values.size()), 0, false, List.of());
-      case Operation.Service _, Operation.GraphNames _ ->
-          new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
+      case Operation.GraphNames(_, Block probe, Block scan) ->
+          new Effect(
+              joined(item, flow, UNKNOWN_ROWS),
+              0,
+              false,
+              List.of(
+                  planner.apply(probe, flow.after(item.variables(), 1)),
+                  planner.apply(scan, flow)));
+      case Operation.Service _ -> new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
     };
   }
 

@@ -44,8 +44,11 @@ public interface Leaves {
    */
   Operator overlay(Dispatch stored, boolean named, int originSlot);
 
-  /** Binds a slot to each name that may be a graph of the dataset. */
-  Operator graphNames(int slot);
+  /**
+   * Binds a slot to each graph of the dataset, by probing each name if they are few, else by a
+   * scan.
+   */
+  Operator graphNames(int slot, Operator probe, Operator scan);
 
   /**
    * How a SERVICE's solutions are used.

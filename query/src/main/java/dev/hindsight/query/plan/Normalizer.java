@@ -228,17 +228,17 @@ final class Normalizer {
     }
     // Otherwise the body runs in each graph that exists, which is each that holds a triple.
     Variables named = Variables.bound(Slots.of(name));
+    Block probe = block(anyTriple(), Context.TOP.inGraph(name));
     if (name instanceof Operand.Variable(int slot) && !draft.binds(name)) {
-      draft.add(new Operation.GraphNames(slot), named);
+      Algebra quads = new Algebra.Graph(name, anyTriple());
+      Algebra names = new Algebra.Distinct(new Algebra.Project(quads, List.of(slot)));
+      draft.add(new Operation.GraphNames(slot, probe, block(names, Context.TOP)), named);
+    } else {
+      draft.addTail(
+          new Operation.Exists(probe, numbering.variable().slot(), true),
+          Variables.reading(named.certain()),
+          named);
     }
-    Block anyTriple =
-        block(
-            new Algebra.Triple(numbering.variable(), numbering.variable(), numbering.variable()),
-            Context.TOP.inGraph(name));
-    draft.addTail(
-        new Operation.Exists(anyTriple, numbering.variable().slot(), true),
-        Variables.reading(named.certain()),
-        named);
     if (name instanceof Operand.Variable(int slot) && !input.equals(NOTHING)) {
       int parameter = numbering.parameter();
       Block body = block(input, context.inGraph(new Operand.Parameter(parameter)));
@@ -249,6 +249,10 @@ final class Normalizer {
     } else {
       flatten(draft, input, outside, context.inGraph(name));
     }
+  }
+
+  private Algebra anyTriple() {
+    return new Algebra.Triple(numbering.variable(), numbering.variable(), numbering.variable());
   }
 
   /** Takes the modifiers off a subquery, down to the first that reads its rows' values. */

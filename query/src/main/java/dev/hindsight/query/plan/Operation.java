@@ -82,8 +82,13 @@ sealed interface Operation
 
   record Service(Algebra.Service service) implements Operation {}
 
-  /** Binds a slot to each name that may be a graph of the dataset. */
-  record GraphNames(int slot) implements Operation {}
+  /**
+   * Binds a slot to each graph of the dataset that holds a triple.
+   *
+   * @param probe matches if the graph in the slot does
+   * @param scan binds the slot to each that does, in one pass over all quads
+   */
+  record GraphNames(int slot, Block probe, Block scan) implements Operation {}
 
   /** Runs a body once for each graph in a slot. The body reads the graph from a parameter. */
   record PerGraph(int slot, int parameter, Block body) implements Operation {}
@@ -97,7 +102,8 @@ sealed interface Operation
       case Union(List<Block> branches) -> branches;
       case Subquery subquery -> List.of(subquery.body);
       case PerGraph each -> List.of(each.body);
-      case Pattern _, Test _, Assign _, Values _, Service _, GraphNames _ -> List.of();
+      case Pattern _, Test _, Assign _, Values _, Service _ -> List.of();
+      case GraphNames names -> List.of(names.probe, names.scan);
     };
   }
 }

@@ -148,7 +148,7 @@ public final class Outline {
       case Operation.Values _ -> "VALUES";
       case Operation.Subquery _ -> "SELECT";
       case Operation.Service _ -> "SERVICE";
-      case Operation.GraphNames(int slot) -> "GRAPH NAMES ?v" + slot;
+      case Operation.GraphNames(int slot, _, _) -> "GRAPH NAMES ?v" + slot;
       case Operation.PerGraph each -> "GRAPH ?v" + each.slot();
     };
   }

@@ -294,10 +294,17 @@ public final class PlanBuilder {
           new Plan.External(
               leaves.service(
                   service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
-      case Operation.GraphNames(int slot) ->
-          bound.certain().has(slot)
-              ? new Plan.Sequence(List.of())
-              : new Plan.External(leaves.graphNames(slot));
+      case Operation.GraphNames(int slot, Block probe, Block scan) -> {
+        Plan exists =
+            exists(block(probe, bound.after(item), Demand.all(Slots.NONE, true)), slots++, true);
+        Demand names =
+            new Demand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
+        yield bound.certain().has(slot)
+            ? exists
+            : new Plan.External(
+                leaves.graphNames(
+                    slot, Operators.compile(exists), Operators.compile(block(scan, bound, names))));
+      }
       case Operation.PerGraph(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, block(body, many, all));
     };
