@@ -95,7 +95,8 @@ public sealed interface Command {
    *
    * @param nonce random, so that it takes effect once
    * @param layout the newest that any replica knows; taken if it is newer than the ledger's
-   * @param contents a superset of the graphs, predicates and namespaces that lost commits added
+   * @param contents a superset of the graphs, predicates and namespaces that lost commits added,
+   *     with the counts of all that replicas hold
    * @param settings if there are any, they take the place of all the ledger's
    * @param keys of commits that may have been lost, oldest first
    */

@@ -37,10 +37,11 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
   /** A node answers for all its shards in one message. */
   private static final int MOST_KEYS = 4096;
 
-  /** The namespaces of a predicate's subjects and objects. */
-  record Spread(Namespaces subjects, Namespaces objects) {
+  /** The namespaces of a predicate's subjects and objects, and how many quads have it. */
+  record Spread(Namespaces subjects, Namespaces objects, long quads) {
     Spread plus(Spread other) {
-      return new Spread(subjects.union(other.subjects), objects.union(other.objects));
+      return new Spread(
+          subjects.union(other.subjects), objects.union(other.objects), quads + other.quads);
     }
   }
 
@@ -114,7 +115,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
         for (int row = 0; row < count; row++) {
           Namespaces subject = Namespaces.of(read.apply(rows[0][row]).namespace());
           Namespaces object = Namespaces.of(read.apply(rows[2][row]).namespace());
-          spreads.merge(rows[1][row], new Spread(subject, object), Spread::plus);
+          spreads.merge(rows[1][row], new Spread(subject, object, 1), Spread::plus);
           graphIds.add(rows[3][row]);
         }
       }
@@ -136,6 +137,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
         (predicate, spread) -> {
           spread.subjects().encode(out.term(predicate));
           spread.objects().encode(out);
+          out.number(spread.quads());
         });
   }
 
@@ -150,7 +152,8 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
     Inventory inventory =
         new Inventory(report, Set.copyOf(in.list(Decoder::term)), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
-      inventory.predicates.put(in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in)));
+      inventory.predicates.put(
+          in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in), in.number()));
     }
     return inventory;
   }

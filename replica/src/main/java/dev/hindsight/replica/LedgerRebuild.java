@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
@@ -17,6 +18,8 @@ import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -136,20 +139,31 @@ public final class LedgerRebuild {
 
   private static CommitRecordBuilder contents(Layout layout, List<Inventory> shards) {
     CommitRecordBuilder contents = CommitRecord.builder();
-    for (Inventory shard : shards) {
+    Set<Integer> counted = new HashSet<>();
+    for (Inventory shard :
+        shards.stream()
+            .sorted(Comparator.comparingLong(copy -> -copy.report().applied()))
+            .toList()) {
       int id = shard.report().shard();
       if (id >= layout.shards().size()) {
         throw new HindsightException(
             ErrorCode.CONFLICT, "a replica holds shard " + id + ", which no known layout has");
       }
       int store = layout.shard(id).store();
+      boolean counts = !layout.shard(id).retired() && counted.add(id);
       shard.graphs().forEach(graph -> contents.graph(graph, store));
       shard
           .predicates()
           .forEach(
               (predicate, spread) ->
                   contents.load(
-                      store, predicate, spread.subjects(), spread.objects(), Counts.NONE));
+                      store,
+                      predicate,
+                      spread.subjects(),
+                      spread.objects(),
+                      counts
+                          ? new Counts(spread.quads(), Degrees.NONE, Degrees.NONE)
+                          : Counts.NONE));
     }
     return contents;
   }

@@ -82,6 +82,7 @@ class LedgerRebuildTest {
                 gateway, MEMBERS, FIRST_LAYOUT, LedgerRebuild.Absent.NONE, List.of()));
         Catalog catalog = RemoteLedger.connect(gateway, MEMBERS).snapshot().join();
         assertEquals(1, catalog.home(GRAPH));
+        assertEquals(10_500, catalog.counts(1, LocalCluster.PREDICATE).triples());
         assertEquals(3, catalog.summary().stores(LocalCluster.PREDICATE));
         await(() -> a.ready() && !b.status().isEmpty() && b.ready());
         assertEquals(6, count(a, 0, catalog));

@@ -49,8 +49,6 @@ public final class Placement {
   /** With this many machines, ledger members and relays have theirs to themselves. */
   private static final int LEAST_FOR_OWN_MACHINES = 10;
 
-  private static final int RELAYS_ON_MEMBERS = 3;
-
   /**
    * With this many, so have replicas and planners, on up to one machine in five. The gateways'
    * memory then all goes to serving copies. See journal/layouts.md.
@@ -91,13 +89,7 @@ public final class Placement {
     placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
     placement.spread(Role.LEDGER, ledgers);
     placement.spread(Role.RELAY, relays);
-    if (apart && topology.relays() == null && relays == 0 && ledgers > 1) {
-      // A gateway's round then takes two packets, not two for each member of a majority.
-      placement.slots.stream()
-          .filter(slot -> slot.roles.contains(Role.LEDGER))
-          .limit(RELAYS_ON_MEMBERS)
-          .forEach(slot -> slot.take(Role.RELAY, Role.RELAY.toString()));
-    }
+
     if (apart) {
       placement.slots.stream()
           .filter(

@@ -11,7 +11,7 @@ import java.util.List;
  * @param all in the same order on every node, neighbours in different zones
  */
 public record RelayTree(List<String> all) {
-  private static final int MOST_IN_ONE_TIER = 8;
+  private static final int MOST_IN_ONE_TIER = 16;
   private static final int READERS_EACH = 16;
   private static final int LEAST_UPPER = 3;
 

@@ -1,8 +1,11 @@
 package dev.hindsight.ledger.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
@@ -318,7 +321,7 @@ public final class LedgerState {
       return invalid("the replicas name a shard or store that the ledger lacks");
     }
     try {
-      catalog = catalog.relaid(layout).apply(restore.contents());
+      catalog = catalog.relaid(layout).apply(recounting(restore.contents()));
     } catch (HindsightException conflict) {
       return invalid(conflict.getMessage());
     }
@@ -343,6 +346,28 @@ public final class LedgerState {
     settled.raiseFloor(catalog.version());
     recent.changeEverything(catalog.version());
     return DONE;
+  }
+
+  /** The replicas' counts take the place of the catalog's, which keeps what it knows of degrees. */
+  private CommitRecord recounting(CommitRecord contents) {
+    List<CommitRecord.Effect> effects = new ArrayList<>();
+    for (CommitRecord.Effect effect : contents.effects()) {
+      long counted = requireNonNullElse(effect.loaded(), Counts.NONE).triples();
+      long known = catalog.counts(effect.store(), effect.predicate()).triples();
+      effects.add(
+          counted == 0
+              ? effect
+              : new CommitRecord.Effect(
+                  effect.store(),
+                  effect.predicate(),
+                  effect.subjects(),
+                  effect.objects(),
+                  counted - known,
+                  Counts.NONE,
+                  null));
+    }
+    return new CommitRecord(
+        contents.id(), contents.shards(), contents.graphs(), effects, contents.wholeStores());
   }
 
   private boolean exists(int shard) {

@@ -131,9 +131,12 @@ public final class ShardHistory {
     return byVoters[byVoters.length - shard.majority()];
   }
 
-  /** Whether the version is a commit of this shard that no majority has reported applying. */
+  /**
+   * Whether the version is a commit of this shard that no majority has reported applying. A dropped
+   * shard has none.
+   */
   boolean isUnconfirmed(Shard shard, long version) {
-    if (version > lastCommit() || version <= appliedByMajority(shard)) {
+    if (shard.voters().isEmpty() || version > lastCommit() || version <= appliedByMajority(shard)) {
       return false;
     }
     return commits.reversed().stream()

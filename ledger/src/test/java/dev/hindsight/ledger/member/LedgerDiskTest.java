@@ -137,7 +137,10 @@ final class LedgerDiskTest {
       recording.dump(events);
     }
     List<String> synced =
-        RecordingFile.readAllEvents(events).stream().map(event -> event.getString("path")).toList();
+        RecordingFile.readAllEvents(events).stream()
+            .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
+            .map(event -> event.getString("path"))
+            .toList();
     assertTrue(synced.containsAll(logFolders), synced::toString);
   }
 }

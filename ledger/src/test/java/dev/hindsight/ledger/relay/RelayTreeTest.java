@@ -21,7 +21,7 @@ class RelayTreeTest {
               relay ->
                   readers.merge(
                       tree.above(relay).stream().findFirst().orElse("members"), 1, Integer::sum));
-      assertTrue(readers.get("members") <= 8, gateways + " gateways");
+      assertTrue(readers.get("members") <= 16, gateways + " gateways");
       assertTrue(Collections.max(readers.values()) <= 20, gateways + " gateways");
       assertTrue(gateways / tree.lower().size() < 24, gateways + " gateways");
     }

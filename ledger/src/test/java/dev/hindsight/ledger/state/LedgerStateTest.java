@@ -19,6 +19,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
@@ -390,5 +391,23 @@ class LedgerStateTest {
     Encoder out = new Encoder();
     state.encode(out);
     return out.toBytes();
+  }
+
+  @Test
+  void theRepeatOfAWriteToAStoreThatWasDroppedWaitsForNoShard() {
+    Term term = LAYOUT.store(1).graph();
+    CommitRecord record =
+        CommitRecord.builder()
+            .insert(LAYOUT.shard(1), new Quad(term, term, term, term))
+            .build(Writes.id(0));
+    assertCommitted(
+        state.execute(
+            new Command.Commit(
+                record, LAYOUT.epoch(), Writes.incarnateAll(state::execute, 1), null, "key")));
+    assertEquals(new Outcome.Duplicate(1, List.of(1)), state.execute(new Command.Recall("key")));
+
+    assertCommitted(
+        state.execute(new Command.Amend(Writes.id(1), new LayoutChange.DropStore("genes"))));
+    assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
   }
 }
