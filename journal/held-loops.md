@@ -31,7 +31,12 @@ a whole store would need no list of names, but needs a new segment format.
 
 With only the hook, the count of 20 million fresh triples took 227 s beside the other clients, since long work gets a tenth of a loop, and then failed, because a store that
 it asked last had let go of its version. A load's segments share most terms, so each row was looked up in each newer segment. Counting from the newest segment down, with a Bloom filter
-of the triples seen, took it to 91 s in the same set-up. It still failed, so the parts that ask late now go first.
+of the triples seen, took it to 91 s in the same set-up. It still failed, so the parts that ask late now go first. It then answered in 48 s, and no other client waited over 0.7 s.
+
+## One graph among many
+
+Segments have no index by graph, so giving way left each such read a scan of its store. The format could not change, so a segment with 64 graphs or more builds one in the heap when a small graph is first read,
+at four bytes a row. Among 100,000 graphs of 30 triples, the first read took 0.74 s and later ones 16 to 29 ms. `SELECT ?g { GRAPH ?g {} } LIMIT 10` takes about a second, since it still checks a whole batch of names.
 
 ## JSON-LD
 

@@ -494,4 +494,17 @@ class RdfReaderTest {
         ErrorCode.MEMORY_LIMIT,
         assertThrows(HindsightException.class, () -> read(text, Syntax.JSON_LD)).code());
   }
+
+  @Test
+  void aBackupsLineMayBeAsLongAsEscapesMakeIt() {
+    byte[] line =
+        ("<urn:a> <urn:p> \"" + "\\u0001".repeat(12 << 20) + "\" <urn:g> .").getBytes(UTF_8);
+    assertEquals(
+        12 << 20,
+        read(line, new Document("backup", Syntax.N_QUADS, null, null, true))
+            .getFirst()
+            .get(2)
+            .text()
+            .length());
+  }
 }

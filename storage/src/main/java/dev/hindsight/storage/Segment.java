@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -13,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
@@ -52,6 +54,7 @@ final class Segment implements Layer {
 
   private final SegmentBytes file;
   private final AtomicInteger holders = new AtomicInteger(1);
+  private SoftReference<@Nullable GraphIndex> graphIndex = new SoftReference<>(null);
   private volatile FileTime checkedStamp;
   private volatile long checkedNanos = System.nanoTime();
 
@@ -195,6 +198,16 @@ final class Segment implements Layer {
   public boolean clears(int graph) {
     int number = Arrays.binarySearch(graphOrdinals, graph);
     return number >= 0 && graphs.get(number).cleared;
+  }
+
+  /** It is made again if the heap has had no room for it. */
+  synchronized GraphIndex graphIndex() {
+    GraphIndex index = graphIndex.get();
+    if (index == null) {
+      index = new GraphIndex(this);
+      graphIndex = new SoftReference<>(index);
+    }
+    return index;
   }
 
   long rowsIn(int graph) {

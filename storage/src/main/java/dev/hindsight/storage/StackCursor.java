@@ -32,6 +32,9 @@ final class StackCursor implements ShardView.Cursor {
   /** The levels that have rows for the pattern, ascending. */
   private final int[] active;
 
+  /** By level, what takes the place of its cursor where a few graphs among many are read. */
+  private @Nullable GraphRows @Nullable [] picked;
+
   /** By active level: whether it is a bulk delete whose cursor stands on a row. */
   private final boolean[] standing;
 
@@ -109,9 +112,13 @@ final class StackCursor implements ShardView.Cursor {
         ownPredicates[level] = predicate == 0 ? 0 : stack.links[level].ordinal(predicate);
       }
     }
+    picked = null;
     activeCount = 0;
     for (int level = 0; level < active.length; level++) {
       Layer.Rows rows = seekLevel(level, false, subject, predicate, object);
+      if (rows != null && graphs != null) {
+        rows = pick(level, rows, graphs);
+      }
       if (rows != null) {
         active[activeCount++] = level;
         standing[level] = isSubtracted(level) && rows.advance();
@@ -119,6 +126,26 @@ final class StackCursor implements ShardView.Cursor {
     }
     started = false;
     enter(0);
+  }
+
+  /** Reads by graph in place of a scan, if that is quicker. Null if that shows there is no row. */
+  private Layer.@Nullable Rows pick(int level, Layer.Rows scan, int[] wanted) {
+    Link link = stack.links[level];
+    GraphRows rows =
+        stack.layers[level] instanceof Segment segment
+            ? GraphRows.insteadOf(scan, segment, link, wanted)
+            : null;
+    if (rows == null) {
+      return scan;
+    }
+    picked = picked == null ? new GraphRows[active.length] : picked;
+    picked[level] = rows;
+    return rows.seek(
+            wantedSubject == 0 ? 0 : link.ordinal(wantedSubject),
+            ownPredicates[level],
+            wantedObject == 0 ? 0 : link.ordinal(wantedObject))
+        ? rows
+        : null;
   }
 
   private Layer.@Nullable Rows seekLevel(
@@ -144,6 +171,10 @@ final class StackCursor implements ShardView.Cursor {
   }
 
   private Layer.Rows rows(int level, boolean aside) {
+    GraphRows few = aside || picked == null ? null : picked[level];
+    if (few != null) {
+      return few;
+    }
     int index = aside ? active.length + level : level;
     Layer.Rows rows = cursors[index];
     if (rows == null) {
@@ -280,7 +311,7 @@ final class StackCursor implements ShardView.Cursor {
       }
       boolean repeated =
           distinct
-              && (rows instanceof SegmentRows
+              && (stack.layers[level] instanceof Segment
                   ? rowSubject == subject && rowObject == object && rowPredicate == predicate
                   : firstHeldGraph(position, rowSubject, rowPredicate, rowObject) != rowGraph);
       if (!repeated

@@ -91,7 +91,7 @@ final class ReadRound {
   private void retry(int left) {
     // A first catalog of very many names takes seconds to send. The calls have a limit of their
     // own.
-    boolean fetching = copy.version() < 0 && awaited.size() >= members.majority();
+    boolean fetching = returnedBefore < 0 && awaited.size() + known.size() >= members.majority();
     if (left <= (fetching ? -FIRST_CATALOG_RETRIES : 0)) {
       result.completeExceptionally(
           new HindsightException(
