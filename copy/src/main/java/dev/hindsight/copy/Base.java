@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.commit.protocol.ShardBatch;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -187,14 +189,28 @@ final class Base {
     for (Shard shard : shards) {
       all =
           all.thenCombine(
-              Background.call(
-                  threads,
-                  () ->
-                      replicas.extract(
-                          catalog, shard, copy.scope, folder, checkSize, copy::checkOpen)),
+              Background.call(threads, () -> extractWhenFree(catalog, shard, folder, checkSize)),
               (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     }
     return all;
+  }
+
+  /** A later version does as well as the store's position, since commits can be applied twice. */
+  private List<Path> extractWhenFree(
+      Catalog least, Shard shard, Path folder, LongConsumer checkSize) throws IOException {
+    Catalog catalog = least;
+    for (long pauseNanos = RETRY_NANOS; ; pauseNanos = Math.min(2 * pauseNanos, 16 * RETRY_NANOS)) {
+      try {
+        return replicas.extract(catalog, shard, copy.scope, folder, checkSize, copy::checkOpen);
+      } catch (HindsightException failure) {
+        Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(pauseNanos));
+        catalog = snapshot();
+        if (failure.code() != ErrorCode.OVERLOADED
+            || catalog.layout().shard(shard.id()).retired()) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Minutes of work are not given up because the ledger is away for a while. */

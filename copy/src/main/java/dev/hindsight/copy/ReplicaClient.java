@@ -21,13 +21,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 
 /** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */
 final class ReplicaClient {
   private static final long ANSWER_MILLIS = 10_000;
+
+  /** Failures that say more than another node's silence. */
+  private static final Set<ErrorCode> TELLING =
+      EnumSet.of(ErrorCode.VERSION_GONE, ErrorCode.OVERLOADED);
 
   private interface Attempt<T> {
     T on(String node) throws IOException;
@@ -119,7 +125,7 @@ final class ReplicaClient {
         if (failure.code() == ErrorCode.CANCELLED) {
           throw failure;
         }
-        worst = worst != null && worst.code() == ErrorCode.VERSION_GONE ? worst : failure;
+        worst = worst != null && TELLING.contains(worst.code()) ? worst : failure;
       }
     }
     throw requireNonNull(worst);

@@ -28,7 +28,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
       for (Path file : files) {
         segments.add(Segment.openLoaded(file, false, Residence.BUDGETED));
       }
-      return write(segments, Merge.Surroundings.NONE, directory);
+      return write(segments, Merge.Surroundings.NONE, directory, true);
     } finally {
       segments.forEach(Segment::release);
     }
@@ -58,7 +58,8 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
         return write(
             layers.stream().map(Segment.class::cast).toList(),
             Stack.of(terms, layers).around(0, layers.size()),
-            directory);
+            directory,
+            false);
       } finally {
         terms.release();
       }
@@ -70,7 +71,8 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
     }
   }
 
-  private Optional<Path> write(List<Segment> inputs, Merge.Surroundings around, Path directory)
+  private Optional<Path> write(
+      List<Segment> inputs, Merge.Surroundings around, Path directory, boolean mayWait)
       throws IOException {
     List<Path> written = new ArrayList<>();
     Maintenance.Work work =
@@ -82,10 +84,12 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
             }
           }
         };
-    if (LargeMerges.isLarge(inputs)) {
+    if (!LargeMerges.isLarge(inputs)) {
+      work.run();
+    } else if (mayWait) {
       LargeMerges.inTurn(work, checkCancelled);
     } else {
-      work.run();
+      LargeMerges.atOnce(work);
     }
     return written.stream().findFirst();
   }

@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -72,6 +74,18 @@ final class LargeMerges {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("a merge was interrupted", cause);
     }
+    holdingTurn(merge);
+  }
+
+  /** Merges if a turn is free and nobody waits for it. Otherwise it fails as {@code OVERLOADED}. */
+  static void atOnce(Maintenance.Work merge) throws IOException {
+    if (TURNS.hasQueuedThreads() || !TURNS.tryAcquire()) {
+      throw new HindsightException(ErrorCode.OVERLOADED, "that node is busy with a large merge");
+    }
+    holdingTurn(merge);
+  }
+
+  private static void holdingTurn(Maintenance.Work merge) throws IOException {
     try {
       merge.run();
     } finally {

@@ -43,7 +43,8 @@ public interface ShardView extends AutoCloseable {
 
   /**
    * Writes some of the quads as a new segment file, unless there are none. It blocks, for about as
-   * long as a merge.
+   * long as a merge. It fails as {@code OVERLOADED} if it would have to wait for another, since
+   * some other replica may be free.
    */
   Optional<Path> extract(Extract wanted, Path directory) throws IOException;
 
