@@ -49,6 +49,9 @@ public final class Placement {
   /** With this many machines, ledger members and relays have theirs to themselves. */
   private static final int LEAST_FOR_OWN_MACHINES = 10;
 
+  /** With fewer, two more such members would take too much from the gateways. */
+  private static final int LEAST_FOR_FIVE_MEMBERS = 24;
+
   /**
    * With this many, so have replicas and planners, on up to one machine in five. The gateways'
    * memory then all goes to serving copies. See journal/layouts.md.
@@ -75,8 +78,8 @@ public final class Placement {
     Placement placement = new Placement(sites);
     int room = sites.isEmpty() ? Integer.MAX_VALUE : sites.size();
     int ledgers = room < 3 ? 1 : (room >= 5 && (tls || topology.replicas() >= 5)) ? 5 : 3;
-    ledgers = or(topology.ledgers(), ledgers);
     boolean apart = tls && topology.gateways() == null && room >= LEAST_FOR_OWN_MACHINES;
+    ledgers = or(topology.ledgers(), apart && room < LEAST_FOR_FIVE_MEMBERS ? 3 : ledgers);
     int storeMachines =
         apart && room >= LEAST_FOR_STORE_MACHINES
             ? Math.max(topology.replicas(), Math.min(room / 5, 12 + room / 20))
