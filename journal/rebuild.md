@@ -24,15 +24,38 @@ had synced the fact that it had committed. The rebuild dropped it.
 
 A staged batch looks the same whether its write was acknowledged, refused after staging, or never staged on its other shards. Only the ledger knew.
 
-| Option | Cost |
+We first dropped such writes and said how many there were, calling the loss beyond the fault model. That was wrong: P2 speaks only of a store's replicas. With gateways 20 ms from
+replicas it happened in three rebuilds of three.
+
+| Option | Outcome |
 |---|---|
 | Apply every batch in doubt | It tears writes, and applies some after `WRITE_NOT_APPLIED`. |
-| Acknowledge only once a replica has synced the commit | A third synced round in every write, whose p99 already misses its target. |
-| Have batches name their shards, sync each refusal before reporting it, and apply the rest | A new log format, and more unknown outcomes when a shard is unreachable. The order of the writes in doubt is still lost. |
-| **Drop them, and say how many there were** | Kept. With none, the operator knows that nothing was lost. |
+| Have batches name their shards, sync each refusal before reporting it, and apply the rest | Free on the usual path, and our first choice. It is not correct. Of two staged transfers from one account the ledger took one, and no replica can tell which. Two overlapping writes to one triple may swap their order. Not built. |
+| The leader sends each entry's ids to one shard's replicas before it answers | Two syncs for an entry, not for a write, and it could hide a version until it is safe. But one store's writes would then rest on another store's replicas, which may share the ledger's machines. Not built. |
+| Commit first, with the quads in the record, and let replicas sync once, afterwards | One sync and a round fewer. But a write to a dead store would commit, and could not be answered "not applied"; and each shard's log would need the whole write, or a rebuild tears it. Not built. |
+| **Acknowledge once a majority of each shard has synced the commit** (ce75591) | Kept. A round trip, and a second sync unless it is shared. |
 
-Only the last was built. So "every acknowledged write" holds if the replicas outlive the ledger by a moment, and not if all crash at once and a majority of the ledger's disks
-never comes back. That is outside the fault model. The second option is the one to measure if a user needs it.
+The second sync is paid for by sharing. At first a replica guessed by itself whether to hold its answer for the next batch's sync. That would have cost a few clients that each wait for their answer 25 ms
+a write, so the [gateway decides](patient-writes.md). On a quiet machine, in µs of the log threads for one write:
+
+| Writes a second | 750 | 3,000 | 10,000 |
+|---|---|---|---|
+| One sync, at once (89dfa10) | 292 | 227 | 268 |
+| Two, shared (d93c238) | 284 | 134 | 82 |
+
+A write that may not wait pays for both. That was not timed.
+
+What the rule needed besides:
+
+- **A repeat is an acknowledgement too.** Its first try's gateway may have died at the commit. The ledger names the shards that have not reported that version, and the repeat confirms them.
+- **Every shard confirms, not one.** One would do for atomicity. But a transfer that is kept could then rest on an earlier one that is dropped, leaving an account two balances. For the same reason a conditional write is staged only on a voter that has applied what it read.
+- **A late hint.** A paused gateway could bring a commit after the rebuild had surveyed the replica, and then acknowledge it. The survey ends the incarnation, and the next believes no hint below the ledger's floor.
+- **Replicas note the layout on disk.** They had it only in memory, so after a crash the rebuild looked for a moved shard where it used to be, unless the operator's folder knew better.
+- **Idempotency keys travel in the batch**, or a repeat across the rebuild applied twice. The checker used to hold its repeats back for that, and no longer does.
+- **Counts are taken anew.** With zeros, the planner took a serving copy to be thousands of times its size.
+
+Left open: a write that was never acknowledged can be seen by a query and then dropped. Only the third option closes that. And the names of all graphs and predicates travel in one command of 15 MiB,
+so a catalog between that and its limit of 40 MiB cannot be rebuilt.
 
 ## Old answers from an empty ledger
 

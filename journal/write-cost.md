@@ -55,6 +55,8 @@ A write waits for the entry under way and then its own, so two entries in flight
 
 ## Not built
 
+[Patient writes](patient-writes.md) came later, and took the other way: more latency for less CPU.
+
 Putting a small write's quads in the Raft entry would remove every sync on replicas, and by the table above about half of
 a write's cost. But an acknowledged write would then rest on the ledger alone for a while, and a lost ledger could not be
 rebuilt from replicas.
