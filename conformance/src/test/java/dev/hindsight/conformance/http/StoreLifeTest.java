@@ -116,6 +116,7 @@ class StoreLifeTest extends OnSmallCluster {
       ledger.amend(new LayoutChange.AddStore("b", List.of(List.of("b")))).join();
       SmallCluster.await(() -> gateway.get("/ready").status() == 200);
       replace(gateway, "graph=urn:named", "<urn:new> <urn:p> <urn:o> .").ok();
+      assertEquals("404 NOT_FOUND", gateway.send("POST", "/rollback?store=b&to=1").problem());
       assertEquals(List.of("new,p,o,named"), gateway.quads());
     }
   }

@@ -31,6 +31,17 @@ public final class Rollback {
           ErrorCode.NOT_FOUND,
           "there is no version %d; the newest is %d".formatted(version, catalog.version()));
     }
+    if (catalog.layout().shards().stream()
+        .anyMatch(
+            shard ->
+                shard.store() == store.id()
+                    && shard.isDropped()
+                    && catalog.lastCommit(shard.id()) > version)) {
+      // Its new shards would say that they were empty then.
+      throw new HindsightException(
+          ErrorCode.NOT_FOUND,
+          "version %d is not kept: the store was dropped after it".formatted(version));
+    }
     call.exchange().notes().putAll(Map.of("store", store.name(), "to", version));
     BulkLoad load = Fiber.await(call.backend().writer().beginLoad(commits.prepare(Write.EMPTY)));
     try (RightOfWay _ = commits.rightOfWay()) {
