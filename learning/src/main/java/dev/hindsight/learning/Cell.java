@@ -64,8 +64,9 @@ final class Cell {
     return key >>> 1;
   }
 
-  boolean isHeavyTwin() {
-    return (key & 1) != 0;
+  /** On a copy, a join sees the hubs for itself. */
+  boolean mayHaveTwin() {
+    return (key & 1) == 0 && !ShapeClass.isOnCopy(shapeClass());
   }
 
   static String describe(long key) {

@@ -14,6 +14,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Work;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class Execution {
 
   /** Starting again must promise to be this many times as cheap as going on. */
   private static final double SWITCH_MARGIN = 1.5;
+
+  /** On a copy a join finds its own order, so a run that is merely heavy would gain nothing. */
+  private static final double LEAST_ON_COPY_MICROS = 100_000;
 
   private final QueryEngine engine;
   private final Selector selector;
@@ -79,7 +83,11 @@ final class Execution {
   /** The last attempt, with the work of all. */
   RunStats run(ResultSink sink) {
     long start = System.nanoTime();
-    budget = selection.pinned() ? Double.POSITIVE_INFINITY : selection.forecast().budget();
+    double least = ShapeClass.isOnCopy(cell.shapeClass()) ? LEAST_ON_COPY_MICROS : 0;
+    budget =
+        selection.pinned()
+            ? Double.POSITIVE_INFINITY
+            : Math.max(least, selection.forecast().budget());
     Work spent = Work.NONE;
     while (true) {
       RunStats run = attempt(sink);

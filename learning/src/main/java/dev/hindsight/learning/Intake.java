@@ -89,7 +89,7 @@ final class Intake {
       replanned++;
       study.suggestion = seen.rescue();
     }
-    if (showsPlansWork && !cell.isHeavyTwin() && selection.forecast().isOutlier(seen.micros())) {
+    if (showsPlansWork && cell.mayHaveTwin() && selection.forecast().isOutlier(seen.micros())) {
       cell.markHeavy(seen.query());
     }
     double micros = Math.max(runs.work(), seen.micros());

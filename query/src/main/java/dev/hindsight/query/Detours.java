@@ -32,11 +32,14 @@ public final class Detours {
   private static final int REMOTE_FACTOR = 5;
 
   /** Hubs come in sizes, each this many times the last. A larger one is worth a longer way. */
-  private static final int SIZE_FACTOR = 8;
+  private static final int SIZE_FACTOR = 4;
 
-  private static final int SIZES = 3;
-  private static final double MOST_CREDIT_MICROS = 50_000;
-  private static final double MOST_DEBT_MICROS = 3_000;
+  private static final int SIZES = 4;
+
+  /** The most that a detour may be ahead or behind, in hubs' worth of work. */
+  private static final double MOST_CREDIT = 8;
+
+  private static final double MOST_DEBT = 3;
   private static final long REST_NANOS = 20_000_000_000L;
 
   private record Hub(Lookup lookup, int size) {}
@@ -44,7 +47,7 @@ public final class Detours {
   /** One way around, or the knowledge that there is none. A lost update to it does no harm. */
   static final class Detour {
     final @Nullable PreparedPlan plan;
-    private volatile double creditMicros;
+    private volatile double credit;
     private volatile long restsUntilNanos = System.nanoTime();
 
     private Detour(@Nullable PreparedPlan plan) {
@@ -52,16 +55,16 @@ public final class Detours {
     }
 
     /** One that keeps costing more than it saves is given a rest. */
-    void account(double savedMicros) {
-      double credit = Math.min(MOST_CREDIT_MICROS, creditMicros + savedMicros);
-      if (credit < -MOST_DEBT_MICROS) {
+    void account(double savedMicros, double hubMicros) {
+      double sum = Math.min(MOST_CREDIT, credit + savedMicros / hubMicros);
+      if (sum < -MOST_DEBT) {
         restsUntilNanos = System.nanoTime() + REST_NANOS;
       }
-      creditMicros = Math.max(credit, -MOST_DEBT_MICROS);
+      credit = Math.max(sum, -MOST_DEBT);
     }
 
-    boolean isOpenTo(Query query) {
-      return plan != null && (query.baseline() || System.nanoTime() - restsUntilNanos >= 0);
+    boolean isOpen() {
+      return plan != null && System.nanoTime() - restsUntilNanos >= 0;
     }
   }
 
@@ -77,17 +80,17 @@ public final class Detours {
   /** The detour that has saved the most, which may be the better plan for all queries. */
   public Optional<Choices> best() {
     return known.values().stream()
-        .filter(detour -> detour.creditMicros > 0)
-        .max(Comparator.comparingDouble(detour -> detour.creditMicros))
+        .filter(detour -> detour.credit > 0)
+        .max(Comparator.comparingDouble(detour -> detour.credit))
         .map(detour -> detour.plan)
         .map(PreparedPlan::choices);
   }
 
   /** The index entries up to which nothing can be gained by avoiding a look-up. */
-  long harmless(Query query, Lookup lookup) {
+  long harmless(Lookup lookup) {
     for (int size = 0; size < SIZES; size++) {
       Detour detour = known.isEmpty() ? null : known.get(new Hub(lookup, size));
-      if (detour == null || detour.isOpenTo(query)) {
+      if (detour == null || detour.isOpen()) {
         return least(size);
       }
     }
@@ -108,12 +111,14 @@ public final class Detours {
           (given, catalog, more) ->
               replanner.better(
                   given, catalog, beliefs -> more.apply(beliefs.withHub(lookup, perKey)));
+      Optional<Choices> other =
+          avoiding.better(plan.choices(), query.catalog(), UnaryOperator.identity());
+      // Beliefs that did not foresee a large hub may not know what would avoid it either.
+      if (other.isEmpty() && size > 0) {
+        other = avoiding.better(plan.choices(), query.catalog(), Estimates::hopeful);
+      }
       detour =
-          new Detour(
-              avoiding
-                  .better(plan.choices(), query.catalog(), UnaryOperator.identity())
-                  .map(other -> new PreparedPlan(plan.outline(), other, avoiding))
-                  .orElse(null));
+          new Detour(other.map(it -> new PreparedPlan(plan.outline(), it, avoiding)).orElse(null));
       known.put(hub, detour);
     }
     return detour;

@@ -75,7 +75,7 @@ final class Race {
     Detours detours = plan.detours();
     return detours == null || depth == MAX_DEPTH || query.transaction() != null
         ? longest
-        : Math.min(longest, Math.max(accepted, detours.harmless(query, lookup)));
+        : Math.min(longest, Math.max(accepted, detours.harmless(lookup)));
   }
 
   /** Whether the run that waits for this one had better go on. */
@@ -99,7 +99,7 @@ final class Race {
     }
     Detours.Detour detour = detours.around(query, lookup, keys, entries);
     PreparedPlan other = detour.plan;
-    if (other == null || !detour.isOpenTo(query) || isRunning(other)) {
+    if (other == null || !detour.isOpen() || isRunning(other)) {
       return null;
     }
     long limit = Math.min(longest, (long) (LONGEST_SHARE * entries));
@@ -113,10 +113,9 @@ final class Race {
               new QueryRun.Budget(micros, _ -> 0),
               sink,
               new Race(engine, query, other, sink, this, limit, micros));
-      if (!query.baseline()) {
-        detour.account(
-            run.finished() ? ENTRY_MICROS * entries - sunk.micros() : -run.work().micros());
-      }
+      double spent = run.work().micros();
+      double hub = ENTRY_MICROS * entries;
+      detour.account(run.finished() ? hub - Math.max(sunk.micros(), spent) : -spent, hub);
       return run;
     } catch (HindsightException failure) {
       if (MISHAPS.contains(failure.code()) && sink.reset()) {

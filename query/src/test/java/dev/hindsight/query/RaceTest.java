@@ -11,6 +11,7 @@ import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -110,6 +111,25 @@ class RaceTest {
   }
 
   @Test
+  void whereBeliefsShowNoWayAroundALargeHubHopefulOnesAreTried() {
+    List<Double> believed = new ArrayList<>();
+    Step any = choices.blocks().getFirst().getFirst().step();
+    PreparedPlan stuck =
+        new PreparedPlan(
+            outline,
+            choices,
+            (_, _, amendment) -> {
+              believed.add(amendment.apply(Estimates.CATALOG).fanOut(any, 40));
+              return Optional.empty();
+            });
+
+    run(stuck, 0, 500);
+
+    assertEquals(40, believed.get(0));
+    assertTrue(believed.get(1) < 1);
+  }
+
+  @Test
   void aDetourIsPlannedOnce() {
     run(racing, 0, 500);
     run(racing, 0, 501);
@@ -120,24 +140,24 @@ class RaceTest {
   @Test
   void aHubWithNoWayAroundIsAnnouncedOnlyUntilThatIsKnown() {
     PreparedPlan stuck = new PreparedPlan(outline, choices, (_, _, _) -> Optional.empty());
-    long before = stuck.detours().harmless(query(1, 0), hubLookup(stuck));
+    long before = stuck.detours().harmless(hubLookup(stuck));
 
     Outcome first = run(stuck, 1, 0);
 
     assertEquals(fixed(1, 0).rows, first.rows);
     assertTrue(before < SMALL_HUB);
-    assertTrue(stuck.detours().harmless(query(1, 0), hubLookup(stuck)) > SMALL_HUB);
+    assertTrue(stuck.detours().harmless(hubLookup(stuck)) > SMALL_HUB);
   }
 
   @Test
   void aDetourThatKeepsLosingIsGivenARest() {
     Lookup hub = hubLookup(racing);
     Detours.Detour detour = racing.detours().around(query(1, 0), hub, 1, SMALL_HUB);
-    assertTrue(detour.isOpenTo(query(1, 0)));
+    assertTrue(detour.isOpen());
 
     IntStream.range(0, 30).forEach(_ -> run(racing, 1, 0));
 
-    assertFalse(detour.isOpenTo(query(1, 0)));
+    assertFalse(detour.isOpen());
   }
 
   /** The second step of the plan, which goes from an object to its subjects. */
