@@ -110,6 +110,9 @@ final class Comparisons {
           ? Outcome.INCOMPARABLE
           : Outcome.of(first.compareTo(second));
     }
+    if (Moment.isPlainDate(left) && Moment.isPlainDate(right)) {
+      return Outcome.of(left.compareTo(right));
+    }
     Moment first = Moment.of(left);
     if (first == null) {
       Span span = Span.of(left);

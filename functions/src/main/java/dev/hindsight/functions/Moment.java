@@ -5,6 +5,8 @@ import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.Month;
+import java.time.Year;
 import java.time.ZoneOffset;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,33 @@ record Moment(MomentType type, Civil local, String zone) {
     return moment != null && moment.zone.isEmpty() && MomentType.STAMP.equals(term.datatype())
         ? null
         : moment;
+  }
+
+  /**
+   * Whether it is a real day with a year of four digits and no zone. Those are in the order of
+   * their text, which a filter can compare without making their values.
+   */
+  static boolean isPlainDate(Term term) {
+    byte[] text = term.bytes();
+    if (term.kind() != TermKind.DATE || text.length != 11 || text[5] != '-' || text[8] != '-') {
+      return false;
+    }
+    int year = digits(text, 1, 5);
+    int month = digits(text, 6, 8);
+    int day = digits(text, 9, 11);
+    return year >= 0 && month >= 1 && month <= 12 && day >= 1 && day <= Month.of(month).length(Year.isLeap(year));
+  }
+
+  /** The number that is written there, or -1. */
+  private static int digits(byte[] text, int from, int to) {
+    int number = 0;
+    for (int at = from; at < to; at++) {
+      if (text[at] < '0' || text[at] > '9') {
+        return -1;
+      }
+      number = 10 * number + text[at] - '0';
+    }
+    return number;
   }
 
   private static @Nullable Moment parse(String text, MomentType type) {

@@ -138,6 +138,10 @@ class EvaluatorTest {
           < -> '\\uFFFD' ; '\\U0001F600' -> true
           < -> 99999999999999999998 ; 99999999999999999999 -> true
           = -> '1999-12-31T24:00:00Z'^^xsd:dateTime ; '2000-01-01T01:00:00+01:00'^^xsd:dateTime -> true
+          < -> '2000-02-29'^^xsd:date ; '2000-10-01'^^xsd:date -> true
+          < -> '1900-02-29'^^xsd:date ; '2000-10-01'^^xsd:date -> error
+          < -> '2000-01-01'^^xsd:date ; '2000-13-01'^^xsd:date -> error
+          < -> '2000-01-01'^^xsd:date ; '200x-01-01'^^xsd:date -> error
           >= -> '2010-02-30'^^xsd:date ; '2010-01-01'^^xsd:date -> error
           year -> '-12345-01-01T00:00:00.5-14:00'^^xsd:dateTime -> -12345
           year -> '2010-01-01T00:00:00.'^^xsd:dateTime -> error
