@@ -41,13 +41,16 @@ final class Warming implements AutoCloseable {
   private final Gateway gateway;
   private final LedgerClient ledger;
   private final Path folder;
+  private final boolean ownMachine;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private volatile boolean holding;
   private volatile boolean closed;
   private long requests;
+  private boolean rehearsed;
 
-  private Warming(Gateway gateway, LedgerClient ledger, Path folder, boolean mayHold) {
-    holding = mayHold;
+  private Warming(Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine) {
+    this.ownMachine = ownMachine;
+    holding = ownMachine;
     this.gateway = gateway;
     this.ledger = ledger;
     this.folder = folder;
@@ -55,10 +58,10 @@ final class Warming implements AutoCloseable {
 
   /**
    * @param folder for the stage alone
-   * @param mayHold false where somebody is waiting at a terminal, so that it only uses a lull
+   * @param ownMachine false where somebody is waiting at a terminal, so that it only uses a lull
    */
-  static Warming start(Gateway gateway, LedgerClient ledger, Path folder, boolean mayHold) {
-    Warming warming = new Warming(gateway, ledger, folder, mayHold);
+  static Warming start(Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine) {
+    Warming warming = new Warming(gateway, ledger, folder, ownMachine);
     gateway.unreadyWhile(warming::holdsBack);
     Thread.ofPlatform().daemon().name("warming").start(warming::run);
     return warming;
@@ -82,8 +85,12 @@ final class Warming implements AutoCloseable {
         holding = false;
         warmInALull();
       }
+      holding = false;
+      if (ownMachine && (rehearsed || await(() -> requests >= WARM_REQUESTS, this::isOpenAfterTick))) {
+        Compilers.giveWay();
+      }
     } catch (IOException | RuntimeException failure) {
-      LOG.warn("The first requests will be slower: the rehearsal failed: {}", failure.toString());
+      LOG.warn("Some requests will be slower: warming up failed: {}", failure.toString());
     } finally {
       holding = false;
       ended.complete(true);
@@ -135,6 +142,7 @@ final class Warming implements AutoCloseable {
               Fiber.await(performance);
             }
             answered = audience.answered();
+            rehearsed = performance.isDone() || !inTime.getAsBoolean();
           }
         }
       }
@@ -157,6 +165,11 @@ final class Warming implements AutoCloseable {
     long before = requests;
     requests = gateway.requests();
     return requests - before;
+  }
+
+  private boolean isOpenAfterTick() {
+    tick();
+    return !closed;
   }
 
   private static BooleanSupplier within(Duration time) {
