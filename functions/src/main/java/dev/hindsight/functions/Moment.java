@@ -47,7 +47,11 @@ record Moment(MomentType type, Civil local, String zone) {
     int year = digits(text, 1, 5);
     int month = digits(text, 6, 8);
     int day = digits(text, 9, 11);
-    return year >= 0 && month >= 1 && month <= 12 && day >= 1 && day <= Month.of(month).length(Year.isLeap(year));
+    return year >= 0
+        && month >= 1
+        && month <= 12
+        && day >= 1
+        && day <= Month.of(month).length(Year.isLeap(year));
   }
 
   /** The number that is written there, or -1. */

@@ -19,7 +19,8 @@ final class Compilers {
 
   /** Lets requests go first, for good: only a privileged process could raise it again. */
   static void giveWay() throws IOException {
-    if (!System.getProperty("os.name").equals("Linux") || Runtime.getRuntime().availableProcessors() > FEW_CORES) {
+    if (!System.getProperty("os.name").equals("Linux")
+        || Runtime.getRuntime().availableProcessors() > FEW_CORES) {
       return;
     }
     List<String> command = new ArrayList<>(List.of("renice", "-n", NICENESS, "-p"));
@@ -28,7 +29,10 @@ final class Compilers {
         command.add(String.valueOf(thread.getFileName()));
       }
     }
-    new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
   }
 
   private static String nameOf(Path thread) throws IOException {

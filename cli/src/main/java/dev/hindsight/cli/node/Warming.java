@@ -86,7 +86,8 @@ final class Warming implements AutoCloseable {
         warmInALull();
       }
       holding = false;
-      if (ownMachine && (rehearsed || await(() -> requests >= WARM_REQUESTS, this::isOpenAfterTick))) {
+      if (ownMachine
+          && (rehearsed || await(() -> requests >= WARM_REQUESTS, this::isOpenAfterTick))) {
         Compilers.giveWay();
       }
     } catch (IOException | RuntimeException failure) {

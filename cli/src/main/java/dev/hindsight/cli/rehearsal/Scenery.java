@@ -92,7 +92,13 @@ final class Scenery {
         // Hubs on every link would make a few queries take most of the time.
         int edges = link == 1 && number % 100 == 0 ? random.nextInt(40) : random.nextInt(6);
         for (int edge = 0; edge < edges; edge++) {
-          about.append(triple(thing, "link" + link, link == 0 ? anyThing(objectKind(link), random) : thing(objectKind(link), random.nextInt(THINGS_OF_A_KIND))));
+          about.append(
+              triple(
+                  thing,
+                  "link" + link,
+                  link == 0
+                      ? anyThing(objectKind(link), random)
+                      : thing(objectKind(link), random.nextInt(THINGS_OF_A_KIND))));
         }
         if (link < KINDS) {
           describe(thing, kind, about, random);
