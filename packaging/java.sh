@@ -75,6 +75,7 @@ run_hindsight() {
       collector=-XX:+UseZGC
       if names_a_gateway "$@"; then
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
+        collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=1"
         tuning=${tuning/Percentage=50/Percentage=30} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
       fi
