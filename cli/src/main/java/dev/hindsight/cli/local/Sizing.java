@@ -114,7 +114,9 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
         ? List.of(
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=10",
-            "-XX:MaxTenuringThreshold=1", "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=1",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1NewSizePercent=1",
             "-XX:ParallelGCThreads=" + loops(node))
         : List.of("-XX:+UseSerialGC");
   }
