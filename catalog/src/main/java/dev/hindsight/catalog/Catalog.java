@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -23,6 +24,8 @@ public final class Catalog {
       return new Homes(stores.plus(graph, store), bytes + Catalog.bytes(graph));
     }
   }
+
+  private static final String HISTORY = "history/v1";
 
   private final long version;
   private final Layout layout;
@@ -125,6 +128,14 @@ public final class Catalog {
     return settings;
   }
 
+  /**
+   * Tells this cluster's commits from those of one that was emptied and filled again, which has the
+   * same versions. It is taken from the first commit that carried its data, and is null until then.
+   */
+  public @Nullable String history() {
+    return settings.get(HISTORY);
+  }
+
   /** The next version. A change that contradicts this catalog is thrown. */
   public Catalog apply(Change change) {
     return switch (change) {
@@ -182,7 +193,15 @@ public final class Catalog {
       newStatistics = newStatistics.after(effect);
     }
     return new Catalog(
-        version + 1, layout, newLastCommits, newHomes, newSummary, newStatistics, settings);
+        version + 1,
+        layout,
+        newLastCommits,
+        newHomes,
+        newSummary,
+        newStatistics,
+        record.carried().length == 0 || settings.containsKey(HISTORY)
+            ? settings
+            : settings.plus(HISTORY, record.id().toString()));
   }
 
   private Catalog relaid(long newVersion, Layout next) {

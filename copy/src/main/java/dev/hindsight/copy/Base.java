@@ -92,8 +92,7 @@ final class Base {
   void reopen(Bookmark bookmark) {
     ShardStore store = ShardStore.openResident(copy.folder.resolve(DATA));
     copy.open(store);
-    if (store.appliedVersion() < bookmark.ownVersion()
-        || !bookmark.position().leadsTo(snapshot())) {
+    if (store.appliedVersion() < bookmark.ownVersion() || !bookmark.leadsTo(snapshot())) {
       copy.end("the one on disk is of another history");
     }
     resumeFrom(bookmark.position());

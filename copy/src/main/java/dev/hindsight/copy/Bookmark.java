@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -15,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The file that lets a copy outlive its process: a format version, the fields in order, and a
  * CRC-32C. Without a sound one, the copy's folder is deleted.
  *
+ * @param history see {@link Catalog#history}
  * @param position the copy's files hold every commit up to here, and perhaps later ones
  * @param ownVersion the least durable version of the copy's store for which that is true
  */
-record Bookmark(Scope scope, Position position, long ownVersion) {
+record Bookmark(Scope scope, String history, Position position, long ownVersion) {
   private static final int FORMAT = 1;
   private static final String NAME = "bookmark";
 
@@ -31,15 +33,21 @@ record Bookmark(Scope scope, Position position, long ownVersion) {
         return null;
       }
       Decoder in = new Decoder(body);
-      return new Bookmark(Scope.decode(in), Position.decode(in), in.number());
+      return new Bookmark(Scope.decode(in), in.string(), Position.decode(in), in.number());
     } catch (IOException | HindsightException _) {
       return null;
     }
   }
 
+  /** Whether a catalog is a later state of the cluster that this copy was made of. */
+  boolean leadsTo(Catalog later) {
+    return history.equals(later.history()) && position.leadsTo(later);
+  }
+
   /** It is not synced: an older bookmark, or none, only costs time. */
   void write(Path folder) throws IOException {
-    byte[] body = position.encode(scope.encode(new Encoder())).number(ownVersion).toBytes();
+    byte[] body =
+        position.encode(scope.encode(new Encoder()).string(history)).number(ownVersion).toBytes();
     byte[] file =
         new Encoder().number(FORMAT).bytes(body).fixed(Checksums.of(body, body.length)).toBytes();
     Files.move(

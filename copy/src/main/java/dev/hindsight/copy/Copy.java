@@ -321,8 +321,9 @@ final class Copy {
   void save() throws IOException {
     Position position = positionIfCurrent();
     ShardStore open = store;
-    if (position != null && open != null && position.version() != savedVersion) {
-      new Bookmark(scope, position, open.flush()).write(folder);
+    String history = heard().history();
+    if (position != null && open != null && history != null && position.version() != savedVersion) {
+      new Bookmark(scope, history, position, open.flush()).write(folder);
       savedVersion = position.version();
     }
   }

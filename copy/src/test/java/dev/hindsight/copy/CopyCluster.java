@@ -113,7 +113,7 @@ final class CopyCluster implements AutoCloseable {
   private final LocalNetworks networks = new LocalNetworks();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
-  private final Path folder;
+  final Path folder;
 
   CopyCluster(Path folder) {
     this.folder = folder;

@@ -11,6 +11,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -127,6 +128,20 @@ class ServingCopiesTest {
     before.stop();
     write(writer, List.of(GRAPHS.getLast()), draw(500), draw(500));
     cluster.refuseExtracts("a", "b");
+
+    assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aCopyOfAClusterThatWasEmptiedAndFilledAgainIsNotTakenUp(@TempDir Path other)
+      throws Exception {
+    try (CopyCluster earlier = new CopyCluster(other)) {
+      CopyCluster.Holder holder = earlier.holder("first", CopyCluster.SETTINGS);
+      holder.writer.write(Write.of(List.of(), List.of(), draw(200))).join();
+      holder.awaitCovered(P, A | B);
+    }
+    write(cluster.holder("second", CopyCluster.SETTINGS), List.of(), List.of(), draw(200));
+    Files.move(other.resolve("first"), cluster.folder.resolve("first"));
 
     assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
   }
