@@ -11,7 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Serving copies | [the copy](serving-copies.md): one merged store in each gateway, in which each store lags alone |
 | Queries | [shapes](shapes.md), [execution](execution.md), [round trips](round-trips.md), [source selection and the result cache](source-selection.md), [pushdown](pushdown.md), [EXISTS](exists-substitution.md), [text in and out](text-in-and-out.md) |
 | The language | [values](values.md): where Jena and Oxigraph give an answer, so do we, and what must fail is refused; [rewrites](rewrites.md): the graph is a column, and subqueries start from their neighbours' keys; [spilling](spilling.md): operators give up their ids to one external sort |
-| Learning | [predictor](predictor.md), [statistics log](statistics-log.md), [guard](guard.md) |
+| Learning | [predictor](predictor.md), [statistics log](statistics-log.md), [guard](guard.md), [choice during the run](choice-during-the-run.md): a join looks for another order only when the index shows a long list, and gateways search as one |
 | Load | [admission](admission.md), [time slicing](time-slicing.md), [lost copies](lost-copies.md), [transport](transport.md), [process sizing](process-sizing.md), [sharing cores](cores.md), [scale](scale.md) |
 | Checking | [workloads](workloads.md), [fault checker](fault-checker.md) |
 | A gateway's own cost | [one core](one-core.md): G1 with huge pages replaces ZGC, handshakes are bounded, and a gateway rehearses before it is ready |
