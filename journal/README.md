@@ -15,5 +15,6 @@ One file for each key decision: the problem, the options with their numbers, and
 | Load | [admission](admission.md), [time slicing](time-slicing.md), [lost copies](lost-copies.md), [transport](transport.md), [process sizing](process-sizing.md), [sharing cores](cores.md), [scale](scale.md) |
 | Checking | [workloads](workloads.md), [fault checker](fault-checker.md) |
 | A gateway's own cost | [one core](one-core.md): G1 with huge pages replaces ZGC, handshakes are bounded, and a gateway rehearses before it is ready |
+| Checking | [workloads](workloads.md), [fault checker](fault-checker.md): it replays what clients saw, from copies and from the stores, with all rights and with some |
 | Large requests | [held loops](held-loops.md): a watch finds them, cursors give way; [wide loads](wide-loads.md) declare their names first; [long updates](long-updates.md) are checked by graph and can claim a turn; [SERVICE](service.md) sends keys and checks round answers; [rollback](rollback.md) reloads hard-linked files |
 | Clients and companies | [whole answers](whole-answers.md): HTTP/1.0 peers wait for a length, and exports end with a mark; [draining, sign-on and audit](company.md): the policy lives in the ledger, and a token holds while its maker does |

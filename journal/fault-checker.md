@@ -197,9 +197,24 @@ Seeds 5001 to 5017 ran while the server was still changing, after one trial, 490
 | 5005, 5008 | With every member wiped, 157 stale answers in 5005, and writes refused with 400 | The empty ledger served for 0.8 s, and a gateway took its version 0 as confirming its own catalog | 8e90ccf; 5005 passed one repeat |
 | 4901, 5008 | A rebuild lost one acknowledged write in each | Its replicas were killed with the whole ledger, milliseconds after the acknowledgement | **Not fixed**: that needs a further synced round in every write. The check stays strict. |
 
-## The final check
+## The first release's last check
 
-[The manual](../docs/promises.md#results) has the totals. Every run had `--loop-disks --faketime` and four cores, with five on a machine.
+Every run had `--loop-disks --faketime` and four cores, with five on a machine. Six more runs on 0f2222e failed, as told below, and are not counted.
+
+| | On 0f2222e | On 3808263 |
+|---|---|---|
+| Runs | 13 new seeds and two repeats | Three new seeds and one repeat |
+| Faults | 152 minutes, 275 episodes, every kind and client | 41 minutes, 82 episodes, every client; no `long-pause`, `planners-down`, `samples-*`, `layout` or `lost-ledger` |
+| P1, P3: answers, all exact and fresh | 2,126,835 | 619,105 |
+| Backups and restores, likewise | 450 | 123 |
+| P2: acknowledged writes, none lost or applied twice | 380,703 | 111,067 |
+| Refused writes, none applied | 69,127 | 11,381 |
+| P4: comparisons with the baseline, none worse | 2,455 | 580 |
+| P5: refusals, each within 3 s | 329,515 | 79,630 |
+| Requests with live and with revoked tokens, all rightly judged | 14,528 and 15,131 | 7,675 and 7,474 |
+| Cancelled queries, all stopped | 1,192 | 568 |
+| The pause in writes under `slow-leader` | 0.7 to 1.1 s | 0.7 to 1.0 s |
+| Failed checks | **One**: a `POST /tokens` failed with no `outcome` (seed 8105) | None; 8105 is the repeat |
 
 | Name | Options |
 |---|---|
@@ -253,6 +268,71 @@ Four runs on 3808263 passed, each with `--duration 10m`, CLIENTS and the smaller
 | 8203 | DISK`,decay,mid-answer,hang-up,mirrored-join,reload,misleading` | COLD |
 
 Seed 6004, with four relays and all kinds, has no clean run. A stray `HINDSIGHT_TOKEN` failed its backups, then it was killed for memory, and then it broke Prompt, Quick and Recovers in the same stall.
+
+## Serving copies
+
+Once a copy answers nearly every query, the old checks pass without touching a store: a lost write would still be read back from a gateway, `mid-answer` would kill
+a replica that nobody reads, and P3 would never come up. So the checker changed in four ways.
+
+- **Both paths, always.** The old streams stay as they were, and others add half as many queries again with `copies=off`. Receipts and the last read come from the
+  stores, after a last read from each gateway's copy. P4 is five contests: default and uncached, each against the baseline with and without copies, and the stores against their own baseline.
+- **Rights are part of a query's identity.** The model keeps each answer once for each set of hidden stores, so a leak or a hidden row is an inexact answer like any other. Each such
+  question is first sent to the same gateway with all rights, to fill its caches. New shapes have `NOT EXISTS`, `GRAPH ?g` and a path, where a wrongly empty pattern *adds* rows.
+- **A run says what it is meant to exercise.** It fails unless 50 answers came by each route of `--served`, and `--rebuilds` copies were replaced.
+- **Faults for copies:** `miss-feed` (33 MB of commits, where the feed keeps 24), `spoil-copy`, `store-life`, and a stream of updates too large to travel with their records.
+  The gateway whose copy is spoiled is *not* excused from any check, since I14 says that this costs only time.
+
+`mirrored-join` went with mirrored joins: a mirror now answers only when its home is unwell, which that fault never brought about. A failed change of tokens must now name its `outcome`.
+
+### Planted bugs in copies
+
+Each was one line, on 609e225, in a run with no fault: `--duration 0s --settle 20s --nodes 3 --shards 1 --reads 80 --writes 20 --clients rights` (25 s for the first).
+
+| Bug | Seed | First wrong answer | Wrong answers |
+|---|---|---|---|
+| A copy skips every 200th version | 9003 | 1.8 s after the first skipped write; the report names that write | 147 of 7,686 |
+| A store that is not covered is read as empty (`--no-copy gamma`) | 9004 | The first answer from a copy | 2,642 of 6,596, and 1,010 that no copy should have given |
+| Every token sees the second store's graphs in a copy | 9005 | 2.2 s after the first answer from a copy | 113 of the 318 to such tokens, and no other |
+
+### Runs
+
+All had three cores of a machine that other builds kept full, and `-Xmx` of 1,200 MB for gateways. So from 3% to over half of the queries were refused, and the limits of time say little.
+None had `--loop-disks` or `--faketime`.
+
+| Seed | Commit | Setting and faults that were drawn | Episodes | Answers | Result |
+|---|---|---|---|---|---|
+| 9001 | Before 609e225 | The old checker; `decay`, `rot`, `reload`, `split-shard`, kills, a pause, a partition | 8 | 21,545 | **3 Writable** |
+| 9002 | 609e225 | `spoil-copy`, `miss-feed`, `split-shard`, `reload` | 4 | 37,160 | Passed |
+| 9006 | 5c4ba5e | `--no-copy gamma`; four rebuilds of the ledger, `miss-feed`, `mid-answer`, `add-store`, `split-shard` | 8 | 25,645 | Passed |
+| 9007 | f144a94 | Four gateways with `--copy-memory 1200k`; pauses, partitions, delays, kills, `reload`. 5,360 forwards, 17 copies replaced | 9 | 44,297 | Passed |
+| 9008 | 8306f77 | Copies kept on disk; `rollback`, `flip`, `crash-all`, `spoil-copy`, `miss-feed`, a rebuild | 7 | 26,836 | Passed |
+| 9009 | 1c8f4b7 | `--replicas 1`; `store-down`, `flood`, `misleading` | 4 | 33,157 | Passed |
+| 9010 | d9593e1 | `store-life`, `upset-change` | 4 | 27,735 | Passed |
+| 9011 | b0f312f | Three relays, four gateways with `--copy-memory 1500k`; `store-life`, `miss-feed`, `spoil-copy`. 4,614 forwards | 3 | 31,478 | **1 Writable** |
+| 9012 | c159d1c | The default layout; `flood`, `store-down`, `planners-down`, `flip`, `crash-all` | 4 | 26,793 | Passed |
+
+No answer was inexact, stale or leaked, and no acknowledged write was lost. P4 held in 1,226 comparisons, in 9002, 9007, 9009 and 9012.
+
+Both failures are the same: a transfer got 504 `DEADLINE`, and not a 429, with no fault, in the first 20 s of load on a cold and overloaded cluster. The check was left as it is.
+
+### What reading and the logs found
+
+The worst was found by reading the code, and no run could have met it.
+
+| Found by | Fault |
+|---|---|
+| Reading, then by hand | **A wrong answer.** A gateway took its copy on disk for part of a new history, after all other nodes had been wiped and loaded again. It compared only versions, and those repeat. |
+| Reading | The same for a store that was dropped while the gateway was stopped. 075cd0d mended it, and `store-life` now does just that. |
+| The logs of 9002 | While the first holder's builds failed, a healthy gateway waited for it, 50 s here and up to 15 minutes. Mended in 624e837. |
+| The logs of 9008 | After a rebuild of the ledger, with its counts at zero, 5 MiB "did not fit" in gigabytes, and both copies were cut down for one round. |
+
+
+### What the checker cannot see now
+
+- **`misleading` no longer misleads.** With the order chosen during the run, the forks give nothing to learn ("no plan is learned", seed 9009). P4 is still compared, but a guard
+  that always renews would now pass. It needs a new trap.
+- **A write that is seen and then dropped.** A rebuild may drop a write that was never acknowledged. A query could once see only what some replica had applied, which a rebuild keeps;
+  now a copy can show it first. The checker would call that inexact, and was left so. It did not happen in five rebuilds.
 
 ## Failures with relays
 
