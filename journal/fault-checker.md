@@ -310,10 +310,12 @@ None had `--loop-disks` or `--faketime`.
 | 9010 | d9593e1 | `store-life`, `upset-change` | 4 | 27,735 | Passed |
 | 9011 | b0f312f | Three relays, four gateways with `--copy-memory 1500k`; `store-life`, `miss-feed`, `spoil-copy`. 4,614 forwards | 3 | 31,478 | **1 Writable** |
 | 9012 | c159d1c | The default layout; `flood`, `store-down`, `planners-down`, `flip`, `crash-all` | 4 | 26,793 | Passed |
+| 9013 | db23975 | Four gateways with `--copy-memory 1200k`; `loss`, `split`, `one-way`, `restart`, `reload`. 2,605 forwards | 5 | 18,692 | **14 Writable, 4 Available** |
 
 No answer was inexact, stale or leaked, and no acknowledged write was lost. P4 held in 1,226 comparisons, in 9002, 9007, 9009 and 9012.
 
-Both failures are the same: a transfer got 504 `DEADLINE`, and not a 429, with no fault, in the first 20 s of load on a cold and overloaded cluster. The check was left as it is.
+The three failed runs are alike. With no fault, in the first 30 s of load on a cold and overloaded cluster, conditional updates ran into their deadline and were not refused
+with a 429. In 9013, at a load average of 60 on 32 cores, four scans did too. That is not mended, and the check was left as it is.
 
 ### What reading and the logs found
 
@@ -321,10 +323,10 @@ The worst was found by reading the code, and no run could have met it.
 
 | Found by | Fault |
 |---|---|
-| Reading, then by hand | **A wrong answer.** A gateway took its copy on disk for part of a new history, after all other nodes had been wiped and loaded again. It compared only versions, and those repeat. |
+| Reading, then by hand | **A wrong answer.** A gateway took its copy on disk for part of a new history, after all other nodes had been wiped and loaded again. It compared only versions, and those repeat. Since db23975 the same steps give the right answer. |
 | Reading | The same for a store that was dropped while the gateway was stopped. 075cd0d mended it, and `store-life` now does just that. |
 | The logs of 9002 | While the first holder's builds failed, a healthy gateway waited for it, 50 s here and up to 15 minutes. Mended in 624e837. |
-| The logs of 9008 | After a rebuild of the ledger, with its counts at zero, 5 MiB "did not fit" in gigabytes, and both copies were cut down for one round. |
+| The logs of 9008 | After a rebuild of the ledger, with its counts at zero, 5 MiB "did not fit" in gigabytes, and both copies were cut down for one round. Not tried again since. |
 
 
 ### What the checker cannot see now
