@@ -39,12 +39,15 @@ What is left is mostly cache misses: interning each term on its way in and out, 
 | | `SELECT DISTINCT ?o` | 38 s |
 | | `SELECT ?o ... ORDER BY DESC(?o)` | 36 s |
 
-The largest file of the first four was 480 MB.
+The largest file was 480 MB. That is the ratio of 100 million triples to 3 GB, but the full size is not shown. One try at it, with one shard, three busy cores and the load's
+merges still running, was stopped after 400 s: `COUNT(DISTINCT ?o)` had overflowed the replica, started again at the gateway, and spilled 360 MB, waiting on the replica's reads.
+The next step is to choose the gateway from the start when the catalog's counts say that a grouping will not fit.
 
 ## What failed
 
 - Writing a spilled row's computed key gave it an id, so the spill itself passed the limit. Keys are now evaluated without one.
 - The first full-size sort killed a replica. A store of one shard ran the whole query, and ranking made about 200 bytes for each distinct term that nothing counted. The gateway had
   the same hole. Ranking is now counted, and a sort or DISTINCT with no small `LIMIT` stays at the gateway.
+- Doubling the set of a DISTINCT aggregate held an event loop for a second at that size. It now gives way.
 - Replicas do not spill. A grouping that overflows one starts again at the gateway, which wastes the first attempt.
 - Terms are forgotten only between the pages of a plan's first step. One batch whose join leads to more distinct terms than fit still gets a 413.

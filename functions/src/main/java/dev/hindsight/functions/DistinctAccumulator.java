@@ -7,6 +7,8 @@ import java.util.List;
 
 /** Passes on the first row of each group that has given argument values. */
 final class DistinctAccumulator implements Accumulator {
+  private static final int BUCKETS_PER_CHECKPOINT = 1024;
+
   private final List<Formula> arguments;
   private final Accumulator inner;
   private final int[] key;
@@ -33,7 +35,7 @@ final class DistinctAccumulator implements Accumulator {
     if (insert(key, 0)) {
       inner.add(scope, columns, row, group);
       if (2L * ++size * key.length > table.length) {
-        grow();
+        grow(scope);
       }
     }
   }
@@ -57,12 +59,16 @@ final class DistinctAccumulator implements Accumulator {
     }
   }
 
-  private void grow() {
+  private void grow(Scope scope) {
     int[] old = table;
     table = new int[Math.multiplyExact(2, old.length)];
+    int visited = 0;
     for (int at = 0; at < old.length; at += key.length) {
       if (old[at] != 0) {
         insert(old, at);
+      }
+      if (++visited % BUCKETS_PER_CHECKPOINT == 0) {
+        scope.checkpoint();
       }
     }
   }

@@ -232,6 +232,19 @@ class EvaluatorTest {
   }
 
   @Test
+  void aGrowingSetOfDistinctValuesLetsItsRunStop() {
+    Aggregate count =
+        new Aggregate(1, Aggregate.Kind.COUNT, true, false, List.of(new Operand.Variable(0)), "");
+    Accumulator accumulator = Accumulator.compile(count).get();
+    int[][] columns = {IntStream.rangeClosed(1, 10_000).toArray()};
+    scope.checkpointsLeft = 10;
+
+    assertThrows(
+        HindsightException.class,
+        () -> IntStream.range(0, 10_000).forEach(row -> accumulator.add(scope, columns, row, 0)));
+  }
+
+  @Test
   void ranksFollowOrderByAndTieEqualValues() {
     int[] ids =
         Stream.of("'b'", "10", "1.0", "error", "<urn:a>", "1", "_:b", "9e0", "'a'@en", "10", "true")
