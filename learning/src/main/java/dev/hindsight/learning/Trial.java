@@ -3,6 +3,8 @@ package dev.hindsight.learning;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.query.PreparedPlan;
@@ -10,6 +12,8 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.plan.ShapeClass;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -129,7 +133,7 @@ final class Trial {
   /** It is cut off once it has passed both the work and the time. */
   private Run run(
       Cell owner, PreparedPlan plan, Panel.Recent recent, double cutOffMicros, long leastNanos) {
-    Query query = recent.query().replay(snapshot, deadline);
+    Query query = inPlace(owner, recent.query().replay(snapshot, deadline));
     owner.replaying = query;
     double leftMicros = budgetMicros - spentMicros;
     long start = System.nanoTime();
@@ -150,6 +154,21 @@ final class Trial {
       measured.add(new Panel.Recent(recent.query(), plan.id(), run.micros()));
     }
     return run;
+  }
+
+  /**
+   * The copy may have come or gone since the query ran. What a trial shows is told to all gateways,
+   * so it must run where its class does.
+   */
+  private static Query inPlace(Cell owner, Query query) {
+    boolean local = query.isLocal(owner.shape.outline);
+    if (local == ShapeClass.isOnCopy(owner.shapeClass())) {
+      return query;
+    }
+    if (!local) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the copy no longer covers the shape");
+    }
+    return query.on(ServingCopy.NONE);
   }
 
   List<Sample> samples() {

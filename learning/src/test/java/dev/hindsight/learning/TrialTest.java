@@ -14,6 +14,7 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
@@ -111,6 +112,23 @@ class TrialTest {
     assertEquals(
         ErrorCode.CANCELLED,
         HindsightException.of(assertThrows(CompletionException.class, run::join)).code());
+  }
+
+  @Test
+  void aTrialRunsWhereItsClassDoesAfterTheCopyHasComeOrGone() {
+    Query bare = query;
+    query = bare.on(stores.copy(Coverage.ALL));
+    Trial onStores = trial(BUDGET_MICROS);
+    Trial.Run run = inFiber(() -> onStores.run(selection.plan(), recent(1), BUDGET_MICROS)).join();
+    assertTrue(run.stats().work().requests() > 0);
+
+    cell = cell.shape.cellOf(query);
+    query = bare;
+    Trial onCopy = trial(BUDGET_MICROS);
+    assertThrows(
+        CompletionException.class,
+        inFiber(() -> onCopy.run(selection.plan(), recent(1), BUDGET_MICROS))::join);
+    assertEquals(List.of(), onCopy.samples());
   }
 
   private Panel.Recent recent(double micros) {
