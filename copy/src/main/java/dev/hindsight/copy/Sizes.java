@@ -74,9 +74,12 @@ public final class Sizes {
 
   public static long bytes(Catalog catalog, Scope scope, IntFunction<Measure> measures) {
     return catalog.layout().stores().stream()
-        .mapToLong(
-            store -> (long) measures.apply(store.id()).bytes(estimate(catalog, scope, store.id())))
+        .mapToLong(store -> bytes(catalog, scope, store.id(), measures.apply(store.id())))
         .sum();
+  }
+
+  public static long bytes(Catalog catalog, Scope scope, int store, Measure measure) {
+    return (long) measure.bytes(estimate(catalog, scope, store));
   }
 
   public synchronized long bytes(Catalog catalog, Scope scope) {

@@ -6,6 +6,7 @@ import dev.hindsight.copy.Scope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,19 @@ final class Pieces {
   /** Whether a piece is of use only with all the others of its store. */
   boolean isRestOfStore(int piece) {
     return pieces.get(piece).predicate == null;
+  }
+
+  /** Moves the sizes of a store's pieces in a scope part of the way to a sum that was measured. */
+  void correct(BitSet held, int store, double measuredBytes, double part) {
+    int[] own = held.stream().filter(piece -> pieces.get(piece).store == store).toArray();
+    double missing = measuredBytes - Arrays.stream(own).mapToLong(this::bytes).sum();
+    double squares =
+        Arrays.stream(own).mapToDouble(piece -> Math.pow((double) bytes[piece], 2)).sum();
+    for (int piece : own) {
+      // The larger a piece, the more it can be wrong by.
+      double step = part * missing * Math.pow((double) bytes[piece], 2) / Math.max(1, squares);
+      bytes[piece] = Math.max(bytes[piece] / 2, bytes[piece] + (long) step);
+    }
   }
 
   boolean mayCopy(Scope scope) {

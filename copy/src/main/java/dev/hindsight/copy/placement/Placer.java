@@ -89,10 +89,14 @@ final class Placer {
 
   /** The groups from now on, which are usually the present ones. */
   Groups decide(Catalog catalog, Groups present) {
-    calibration.learn(reports.values());
+
     long copiedStores =
         reports.values().stream().mapToLong(Report::copiedStores).reduce(-1, (a, b) -> a & b);
-    Pieces pieces = new Pieces(catalog, copiedStores, store -> calibration.total(store).stretch());
+    calibration.learn(
+        reports.values(),
+        Stream.concat(
+                Stream.of(Scope.whole(copiedStores)), present.all().stream().map(Group::scope))
+            .toList());
     List<String> cramped = cramped(present, calibration.bytes(Scope.whole(copiedStores), catalog));
     if (cramped.isEmpty()) {
       fresh = new Traffic();
@@ -108,6 +112,7 @@ final class Placer {
             .mapToLong(gateway -> report(gateway).limitBytes())
             .min()
             .orElseThrow();
+    Pieces pieces = calibration.pieces(catalog, copiedStores);
     Seating seating = new Seating(cramped, zones);
     List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
     List<Scope> sound =
@@ -133,7 +138,9 @@ final class Placer {
     if (fault != null || isSearchDue(search)) {
       long room =
           (long)
-              (FILLED * limit * Math.min(1, USUAL_OVERRUN / calibration.overrun(seated, catalog)));
+              (FILLED
+                  * limit
+                  * Math.min(1, USUAL_OVERRUN / calibration.overrun(seated, catalog, pieces)));
       List<Group> best = search.best(sound, room);
       proposal = search.isWorthChangingTo(best) ? best : null;
       searchedCost = search.presentCost();

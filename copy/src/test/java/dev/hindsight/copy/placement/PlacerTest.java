@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,7 @@ class PlacerTest {
           0,
           PREDICATES);
   private long limit = 11 * bytes(scope(0));
-  private Sizes.Measure measure = Sizes.Measure.NONE;
+  private Function<Scope, Sizes.Measure> measure = _ -> Sizes.Measure.NONE;
   private Placer placer = new Placer(ZONES);
   private Groups groups = Groups.NONE;
 
@@ -94,6 +95,7 @@ class PlacerTest {
     Map<String, Report> reports = new HashMap<>();
     for (String gateway : GATEWAYS) {
       if (!silent.contains(gateway)) {
+        Scope built = groups.of(gateway) == null ? Scope.whole(-1) : groups.of(gateway).scope();
         boolean allFits = bytes(Scope.whole(1)) <= limit;
         reports.put(
             gateway,
@@ -104,8 +106,8 @@ class PlacerTest {
                 held.getOrDefault(gateway, 0L),
                 0,
                 false,
-                0,
-                List.of(measure),
+                Report.print(built),
+                List.of(measure.apply(built)),
                 true,
                 List.of(),
                 ""));
@@ -253,16 +255,38 @@ class PlacerTest {
     rounds(1, 1, 9, 17);
     assertTrue(groups.wanted().stream().allMatch(group -> bytes(group.scope()) <= limit));
 
-    measure = new Sizes.Measure(1e12, 2e12);
+    measure = scope -> new Sizes.Measure(bytes(scope), 2 * bytes(scope));
     rounds(1, 1, 9, 17);
     assertFalse(groups.wanted().isEmpty());
     assertTrue(groups.wanted().stream().allMatch(group -> 2 * bytes(group.scope()) <= limit));
   }
 
   @Test
+  void aPredicateThatProvesLargeCostsOnlyItsOwnGroup() {
+    rounds(2, 1, 9, 17);
+    List<Group> others = groups.all().stream().filter(group -> !holds(group, scope(20))).toList();
+    assertEquals(2, others.size());
+    measure =
+        scope ->
+            new Sizes.Measure(
+                bytes(scope),
+                bytes(scope) + (scope.holds(0, predicate(20)) ? 4 * bytes(scope(20)) : 0));
+
+    rounds(4, 1, 9, 17);
+
+    assertTrue(
+        groups.wanted().stream()
+            .map(Group::scope)
+            .toList()
+            .containsAll(others.stream().map(Group::scope).toList()));
+    assertTrue(
+        groups.wanted().stream().allMatch(group -> measure.apply(group.scope()).real() <= limit));
+  }
+
+  @Test
   void countsThatALedgerLostDoNotMakeSmallDataLookLarge() {
     limit *= 20;
-    measure = new Sizes.Measure(0, 5 << 20);
+    measure = _ -> new Sizes.Measure(0, 5 << 20);
     rounds(3, 1, 9);
     assertEquals(Groups.NONE, groups);
   }
