@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.learning.history.FanOut;
-import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.run.PreparedPlan;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.learning.history.Changes;
 import dev.hindsight.learning.history.Decision;
-import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.run.PreparedPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -4,9 +4,9 @@ import dev.hindsight.learning.history.FanOut;
 import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
-import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
+import dev.hindsight.query.run.PreparedPlan;
 import java.util.List;
 
 /** Adds up runs of one plan. */

@@ -6,7 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
-import dev.hindsight.query.QueryEngine;
+import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.Map;

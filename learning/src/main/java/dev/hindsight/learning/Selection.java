@@ -2,7 +2,7 @@ package dev.hindsight.learning;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.query.PlanSource;
-import dev.hindsight.query.PreparedPlan;
+import dev.hindsight.query.run.PreparedPlan;
 import org.jspecify.annotations.Nullable;
 
 /**

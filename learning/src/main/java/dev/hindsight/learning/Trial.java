@@ -7,13 +7,13 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
-import dev.hindsight.query.PreparedPlan;
 import dev.hindsight.query.Query;
-import dev.hindsight.query.QueryEngine;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.run.PreparedPlan;
+import dev.hindsight.query.run.QueryEngine;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -77,7 +77,7 @@ public record Query(
         congestion);
   }
 
-  boolean mayRead(Term graph) {
+  public boolean mayRead(Term graph) {
     int home = catalog.home(graph);
     return home >= 0 && (stores >>> home & 1) != 0;
   }
@@ -88,7 +88,7 @@ public record Query(
   }
 
   /** The same with an empty footprint. */
-  Query watched() {
+  public Query watched() {
     return new Query(
         shape,
         parameters,

@@ -1,10 +1,7 @@
 /**
- * Runs a plan across stores, on one snapshot.
- *
- * <p>A query runs as one fiber on one event loop. It sends fragments to replicas and joins their
- * rows. Whatever plan runs, and whichever replica answers, the result is the same: a store is left
- * out only on proof, a triple held twice counts once, and a store that cannot be reached fails the
- * query.
+ * What a gateway does with a parsed query. This package has the types that its parts share: {@code
+ * plan} chooses how to run it, {@code run} runs it and fetches from the stores, {@code prune}
+ * spares needless requests, and {@code cache} keeps answers.
  */
 @NullMarked
 package dev.hindsight.query;

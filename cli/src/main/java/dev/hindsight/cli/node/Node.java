@@ -19,7 +19,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
-import dev.hindsight.query.KeyFilterService;
+import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
 import dev.hindsight.wire.Address;

@@ -16,7 +16,7 @@ import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.LedgerServer;
-import dev.hindsight.query.KeyFilterService;
+import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;

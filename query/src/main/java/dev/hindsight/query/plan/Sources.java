@@ -5,9 +5,11 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.core.Term;
+import dev.hindsight.query.plan.NamespaceProof.End;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Which stores each item needs. A store is left out only on proof from the catalog's summary: it
@@ -144,48 +146,31 @@ public final class Sources {
   }
 
   private void addBounds(Item item, List<Bound> bounds) {
-    if (item.operation()
-        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
-      Namespaces subjects = Namespaces.NONE;
-      Namespaces objects = Namespaces.NONE;
-      for (long rest = masks[item.id()]; rest != 0; rest &= rest - 1) {
-        subjects =
-            subjects.union(catalog.summary().subjects(Long.numberOfTrailingZeros(rest), predicate));
-        objects =
-            objects.union(catalog.summary().objects(Long.numberOfTrailingZeros(rest), predicate));
-      }
-      if (subject instanceof Operand.Variable(int slot)) {
-        bounds.add(new Bound(slot, subjects));
-      }
-      if (object instanceof Operand.Variable(int slot)) {
-        bounds.add(new Bound(slot, objects));
-      }
-    }
+    forVariableEnds(item, (slot, proof) -> bounds.add(new Bound(slot, proof.all())));
   }
 
   private boolean narrow(Item item, List<Bound> bounds) {
     long before = masks[item.id()];
-    if (item.operation()
-        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
-      for (long rest = before; rest != 0; rest &= rest - 1) {
-        int store = Long.numberOfTrailingZeros(rest);
-        if (!fits(subject, catalog.summary().subjects(store, predicate), bounds)
-            || !fits(object, catalog.summary().objects(store, predicate), bounds)) {
-          masks[item.id()] &= ~(1L << store);
-        }
-      }
-    }
+    forVariableEnds(
+        item,
+        (slot, proof) -> {
+          for (Bound bound : bounds) {
+            masks[item.id()] &= bound.slot == slot ? proof.stores(bound.namespaces) : -1L;
+          }
+        });
     return masks[item.id()] != before;
   }
 
-  private static boolean fits(Operand place, Namespaces held, List<Bound> bounds) {
-    if (place instanceof Operand.Variable(int slot)) {
-      for (Bound bound : bounds) {
-        if (bound.slot == slot && !held.intersects(bound.namespaces)) {
-          return false;
+  /** Passes the slot of each end of a pattern that is a variable, if its predicate is fixed. */
+  private void forVariableEnds(Item item, BiConsumer<Integer, NamespaceProof> action) {
+    if (item.operation()
+        instanceof Pattern(var subject, Operand.Constant(Term predicate), var object, _)) {
+      for (End end : End.values()) {
+        if ((end == End.SUBJECT ? subject : object) instanceof Operand.Variable(int slot)) {
+          action.accept(
+              slot, new NamespaceProof(catalog.summary(), masks[item.id()], predicate, end));
         }
       }
     }
-    return true;
   }
 }

@@ -1,0 +1,290 @@
+package dev.hindsight.query.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Sightings;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Footprint;
+import dev.hindsight.query.PlanSource;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
+import dev.hindsight.query.plan.Outline;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
+ * commit since has touched the result's {@link Footprint}, and no store has gained a predicate, a
+ * namespace or a graph. It must hear of every change, in order, before a query can see it.
+ */
+public final class ResultCache implements QueryRunner {
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  private static final int CLOCK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 32 << 20);
+
+  private static final int MAX_SHAPES = 10_000;
+
+  /** Why a query had to run. */
+  private enum Miss {
+    /** It has not been seen lately. */
+    NEW,
+    /** It comes for the second time, or its result was evicted or could not be kept. */
+    ABSENT,
+    /** A commit may have changed its result. */
+    WRITTEN;
+
+    String metric() {
+      return "hindsight_result_cache_misses_total{reason=\"%s\"}"
+          .formatted(name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
+
+  /** A result, with its terms packed end to end. */
+  private static final class Entry implements Terms {
+    final int[][] columns;
+    final int rows;
+    final byte[] text;
+    final int[] ends;
+    final long[] regions;
+    final String plan;
+    final PlanSource source;
+    final long firstVersion;
+
+    /** A ledger that was rebuilt counts versions anew, but shares no summary with the old one. */
+    final Summary summary;
+
+    /** The newest version at which it is known to be the answer. */
+    volatile long version;
+
+    Entry(Recorder recorder, long[] regions, Catalog catalog) {
+      columns =
+          Arrays.stream(recorder.columns)
+              .map(column -> Arrays.copyOf(column, recorder.rows))
+              .toArray(int[][]::new);
+      rows = recorder.rows;
+      ends = new int[recorder.terms.size() + 1];
+      Encoder packed = new Encoder((int) recorder.terms.bytesUsed());
+      Slice slice = new Slice();
+      for (int id = 1; id < ends.length; id++) {
+        recorder.terms.read(id, slice);
+        ends[id] = packed.raw(slice.array(), slice.offset(), slice.length()).size();
+      }
+      text = packed.toBytes();
+      this.regions = regions;
+      plan = recorder.plan;
+      source = recorder.source;
+      summary = catalog.summary();
+      firstVersion = catalog.version();
+      version = firstVersion;
+    }
+
+    int bytes() {
+      return 400 + text.length + 4 * (ends.length + rows * columns.length) + 8 * regions.length;
+    }
+
+    @Override
+    public int intern(byte[] array, int offset, int length) {
+      throw new UnsupportedOperationException("a result takes no new terms");
+    }
+
+    @Override
+    public void read(int id, Slice into) {
+      into.set(text, ends[id - 1], ends[id] - ends[id - 1]);
+    }
+  }
+
+  private final QueryRunner next;
+  private final WriteClock clock = new WriteClock(CLOCK_BYTES);
+  private final Cache<Key, Entry> entries =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_BYTES)
+          .<Key, Entry>weigher(
+              (key, entry) ->
+                  entry.bytes()
+                      + key.parameters.stream().mapToInt(term -> 40 + term.bytes().length).sum())
+          .build();
+
+  /** A result is kept only from its second sighting on. */
+  private final Sightings sightings = new Sightings();
+
+  private final Cache<String, Boolean> timeless =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
+
+  private final LongAdder hits = new LongAdder();
+  private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
+  private final LongAdder tooLarge = new LongAdder();
+  private @Nullable Catalog heard;
+
+  public ResultCache(QueryRunner next) {
+    this.next = next;
+    for (Miss miss : Miss.values()) {
+      misses.put(miss, new LongAdder());
+    }
+  }
+
+  public synchronized void changed(Change change, Catalog after) {
+    if (heard == null || heard.summary() != after.summary() || heard.graphs() != after.graphs()) {
+      clock.touchAll(after.version());
+    } else if (change instanceof CommitRecord record) {
+      clock.touch(record, after.version());
+    }
+    heard = after;
+  }
+
+  public synchronized void jumped(Catalog to) {
+    heard = to;
+    clock.touchAll(to.version());
+  }
+
+  /** How many queries were answered from memory. */
+  public long hits() {
+    return hits.sum();
+  }
+
+  /** By their names in the Prometheus text format. */
+  public Map<String, Number> metrics() {
+    Map<String, Number> all = new HashMap<>();
+    all.put("hindsight_result_cache_hits_total", hits());
+    misses.forEach((miss, count) -> all.put(miss.metric(), count.sum()));
+    all.put("hindsight_result_cache_too_large_total", tooLarge.sum());
+    all.put(
+        "hindsight_result_cache_bytes",
+        entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
+    return all;
+  }
+
+  /** Whether a shape's answers depend on nothing but the data. */
+  private boolean canVouchFor(Shape shape) {
+    return timeless.get(shape.id(), _ -> Outline.of(shape).dependsOnDataAlone());
+  }
+
+  @Override
+  public void run(Query query, ResultSink sink) {
+    if (!query.cache() || query.baseline() || query.transaction() != null) {
+      next.run(query, sink);
+      return;
+    }
+    Key key =
+        new Key(query.shape(), Arrays.asList(query.parameters()), query.dataset(), query.stores());
+    long version = query.catalog().version();
+    Entry entry = entries.getIfPresent(key);
+    if (entry != null
+        && entry.summary == query.catalog().summary()
+        && entry.firstVersion <= version
+        && clock.untouchedSince(entry.regions, entry.version)) {
+      entry.version = Math.max(entry.version, version);
+      hits.increment();
+
+      sink.plan(entry.plan, entry.source);
+      sink.served(Served.CACHE);
+      if (entry.rows > 0) {
+        sink.rows(entry.columns, entry.rows, entry);
+      }
+    } else if (entry == null && !sightings.again(key.hashCode())) {
+      count(Miss.NEW);
+      next.run(query, sink);
+    } else {
+      count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
+      fill(key, query, sink);
+    }
+  }
+
+  private void count(Miss miss) {
+    requireNonNull(misses.get(miss)).increment();
+  }
+
+  private void fill(Key key, Query query, ResultSink sink) {
+    Query watched = query.watched();
+    Footprint footprint = requireNonNull(watched.footprint());
+    Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
+    next.run(watched, recorder);
+    if (footprint.isTooLarge()) {
+      tooLarge.increment();
+    } else if (canVouchFor(query.shape())) {
+      entries.put(key, new Entry(recorder, footprint.regions(), query.catalog()));
+    }
+  }
+
+  /** Passes a result on, and copies it while it is small. */
+  private static final class Recorder implements ResultSink {
+    final ResultSink sink;
+    final Footprint footprint;
+    final TermTable terms = new TermTable();
+    final int[][] columns;
+    int rows;
+    String plan = "";
+    PlanSource source = PlanSource.BASELINE;
+
+    Recorder(ResultSink sink, Footprint footprint, int width) {
+      this.sink = sink;
+      this.footprint = footprint;
+      columns = new int[width][0];
+    }
+
+    @Override
+    public void plan(String id, PlanSource planSource) {
+      plan = id;
+      source = planSource;
+      sink.plan(id, planSource);
+    }
+
+    @Override
+    public void served(Served by) {
+      sink.served(by);
+    }
+
+    @Override
+    public void rows(int[][] more, int count, Terms theirs) {
+      Slice slice = new Slice();
+      for (int i = 0; i < columns.length && !footprint.isTooLarge(); i++) {
+        columns[i] = Arrays.copyOf(columns[i], rows + count);
+        for (int row = 0; row < count; row++) {
+          if (more[i][row] != Terms.UNBOUND) {
+            theirs.read(more[i][row], slice);
+            columns[i][rows + row] = terms.intern(slice.array(), slice.offset(), slice.length());
+          }
+        }
+        if (terms.bytesUsed() + 4L * (rows + count) * columns.length > MAX_ENTRY_BYTES) {
+          footprint.overflow();
+        }
+      }
+      rows += count;
+      sink.rows(more, count, theirs);
+    }
+
+    @Override
+    public boolean reset() {
+      boolean done = sink.reset();
+      if (done) {
+        rows = 0;
+        Arrays.fill(columns, new int[0]);
+      }
+      return done;
+    }
+  }
+}

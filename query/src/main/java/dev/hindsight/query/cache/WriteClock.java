@@ -1,0 +1,119 @@
+package dev.hindsight.query.cache;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.engine.Footprint;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * For each region of a {@link Footprint}, a version at or after its last write. One thread at a
+ * time writes.
+ *
+ * <p>A bucket names the eight of its regions that were written last, each by a tag and a version.
+ * Any other region was last written no later than the oldest of those. An answer has hundreds of
+ * regions, so one region's write must almost never be taken for another's.
+ */
+final class WriteClock {
+  private static final int WAYS = 8;
+  private static final int TAG_BITS = 19;
+  private static final long TAG_MASK = (1L << TAG_BITS) - 1;
+  private static final long MAX_VERSION = Long.MAX_VALUE >>> TAG_BITS;
+
+  /** Each is a version above a tag, so the oldest is the least. */
+  private final AtomicLongArray slots;
+
+  private final int buckets;
+
+  /** Anything may have been written at this version. */
+  private volatile long floor = Long.MAX_VALUE;
+
+  WriteClock(int bytes) {
+    buckets = bytes / (WAYS * Long.BYTES);
+    slots = new AtomicLongArray(buckets * WAYS);
+  }
+
+  void touchAll(long version) {
+    floor = version;
+  }
+
+  void touch(CommitRecord record, long version) {
+    if (record.wholeStores() != 0 || version > MAX_VERSION) {
+      touchAll(version);
+      return;
+    }
+    for (CommitRecord.Effect effect : record.effects()) {
+      List<CommitRecord.Key> keys = effect.keys();
+      if (keys == null) {
+        touchAll(version);
+        return;
+      }
+      for (long predicate : new long[] {effect.predicate().hash(), Footprint.ANY}) {
+        touch(Footprint.region(Footprint.ANY, predicate, Footprint.ANY), version);
+        for (CommitRecord.Key key : keys) {
+          touch(Footprint.region(key.subject(), predicate, Footprint.ANY), version);
+          touch(Footprint.region(Footprint.ANY, predicate, key.object()), version);
+        }
+      }
+    }
+  }
+
+  boolean untouchedSince(long[] regions, long version) {
+    // Without branches between them, these reads wait for memory all at once.
+    for (long region : regions) {
+      long _ = slots.getOpaque(first(region)) + slots.getOpaque(first(region) + WAYS - 1);
+    }
+    for (long region : regions) {
+      // In this order, a write that is pushed out during the first look shows in the second.
+      if (names(region, version) || !reachesBack(region, version)) {
+        return false;
+      }
+    }
+    return floor <= version;
+  }
+
+  /** Whether the region's bucket has a write to it after a version. */
+  private boolean names(long region, long version) {
+    for (int way = 0, first = first(region); way < WAYS; way++) {
+      long slot = slots.getAcquire(first + way);
+      if (hasTag(slot, region) && slot >>> TAG_BITS > version) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the region's bucket has forgotten no write after a version. */
+  private boolean reachesBack(long region, long version) {
+    for (int way = 0, first = first(region); way < WAYS; way++) {
+      if (slots.getAcquire(first + way) >>> TAG_BITS <= version) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void touch(long region, long version) {
+    int first = first(region);
+    int chosen = first;
+    for (int at = first; at < first + WAYS; at++) {
+      if (hasTag(slots.getPlain(at), region)) {
+        chosen = at;
+        break;
+      }
+      chosen = slots.getPlain(at) < slots.getPlain(chosen) ? at : chosen;
+    }
+    slots.setRelease(chosen, version << TAG_BITS | tag(region));
+  }
+
+  private int first(long region) {
+    return WAYS * (int) (((region >>> Integer.SIZE) * buckets) >>> Integer.SIZE);
+  }
+
+  private static boolean hasTag(long slot, long region) {
+    return (slot & TAG_MASK) == tag(region);
+  }
+
+  private static long tag(long region) {
+    return region >>> (Integer.SIZE - TAG_BITS) & TAG_MASK;
+  }
+}

@@ -1,0 +1,259 @@
+package dev.hindsight.query.prune;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.Footprint;
+import dev.hindsight.engine.ShardRun;
+import dev.hindsight.engine.TupleSet;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.query.plan.NamespaceProof;
+import dev.hindsight.query.plan.NamespaceProof.End;
+import dev.hindsight.query.plan.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which shards each key of a fragment goes to. It leaves one out only on proof: the subject
+ * hashes elsewhere, the store has no term of that namespace there, a key filter lacks the term, or
+ * another store that is asked says all that it would.
+ */
+public final class ShardRouter {
+  /** An update that reads more graphs than this at once is taken to read all. */
+  private static final int MOST_GRAPHS_NOTED = 16;
+
+  /** The keys that go to one shard, by their numbers. */
+  public record Target(Shard shard, int[] keys) {}
+
+  /** Where one place of the pattern gets its term. */
+  private record Place(int constant, int @Nullable [] column) {
+    int id(int key) {
+      return column == null ? constant : column[key];
+    }
+
+    long[] hashes(ShardRun terms, int from, int to) {
+      long[] hashes = new long[to - from];
+      for (int key = from; key < to; key++) {
+        hashes[key - from] = terms.hash(id(key));
+      }
+      return hashes;
+    }
+  }
+
+  private final long stores;
+  private final @Nullable Pattern pattern;
+  private final int[] keySlots;
+  private final long predicateHash;
+
+  private final NamespaceProof ofSubjects;
+  private final NamespaceProof ofObjects;
+
+  public ShardRouter(Catalog catalog, long stores, @Nullable Pattern pattern, int[] keySlots) {
+    this.stores = stores;
+    this.pattern = pattern;
+    this.keySlots = keySlots;
+    Summary summary = catalog.summary();
+    Term fixed = pattern == null ? null : pattern.fixedPredicate();
+    predicateHash = fixed == null ? Footprint.ANY : fixed.hash();
+    long proven = pattern == null ? 0 : stores;
+    ofSubjects = new NamespaceProof(summary, proven, fixed, End.SUBJECT);
+    ofObjects = new NamespaceProof(summary, proven, fixed, End.OBJECT);
+  }
+
+  /**
+   * Routes the keys from {@code first} on, among some stores. Targets come in the order of their
+   * stores.
+   */
+  public List<Target> route(
+      ShardRun run,
+      Query query,
+      TupleSet keys,
+      int first,
+      long among,
+      Dataset dataset,
+      KeyFilters filters,
+      Covers.Probe covers) {
+    Catalog catalog = query.catalog();
+    Layout layout = catalog.layout();
+    long candidates = stores & among & query.stores();
+    if (pattern == null) {
+      return candidates == 0
+          ? List.of()
+          : List.of(
+              new Target(
+                  layout.shardsOf(Long.numberOfTrailingZeros(candidates)).getFirst(),
+                  IntStream.range(first, keys.size()).toArray()));
+    }
+    List<Term> within = pattern.graph() == null ? dataset.defaultGraphs() : dataset.namedGraphs();
+    candidates &= homes(catalog, within);
+    Place subjects = place(run, pattern.subject(), keys);
+    Place objects = place(run, pattern.object(), keys);
+    Place predicates =
+        pattern.fixedPredicate() == null
+            ? place(run, pattern.predicate(), keys)
+            : new Place(Terms.UNBOUND, null);
+    Place graphs = place(run, pattern.graph(), keys);
+
+    long[] subjectHashes = subjects.hashes(run, first, keys.size());
+    long[] objectHashes = objects.hashes(run, first, keys.size());
+    long[] masks = new long[keys.size() - first];
+    Arrays.fill(masks, candidates);
+    narrow(masks, ofSubjects, run, subjects, first);
+    narrow(masks, ofObjects, run, objects, first);
+    Transaction transaction = query.transaction();
+    Footprint footprint = query.footprint();
+    for (int i = 0; i < masks.length; i++) {
+      int predicate = predicates.id(first + i);
+      if (transaction != null) {
+        ReadSet.Entry read =
+            ReadSet.Entry.of(
+                termOf(run, subjects.id(first + i)),
+                predicate == Terms.UNBOUND ? pattern.fixedPredicate() : run.term(predicate),
+                termOf(run, objects.id(first + i)));
+        Term graph = termOf(run, graphs.id(first + i));
+        if (graph != null || within == null || within.size() > MOST_GRAPHS_NOTED) {
+          transaction.read(read.in(graph), masks[i]);
+        } else {
+          for (Term each : within) {
+            transaction.read(read.in(each), masks[i]);
+          }
+        }
+      }
+      if (footprint != null) {
+        footprint.add(
+            subjectHashes[i],
+            predicate == Terms.UNBOUND ? predicateHash : run.hash(predicate),
+            objectHashes[i]);
+      }
+      if (predicate != Terms.UNBOUND) {
+        masks[i] &= catalog.summary().stores(run.term(predicate));
+      }
+      if (graphs.id(first + i) != Terms.UNBOUND) {
+        masks[i] &= homes(catalog, List.of(run.term(graphs.id(first + i))));
+      }
+    }
+    covers.narrow(masks, subjectHashes);
+    return targets(layout, masks, subjectHashes, objectHashes, filter(query, filters), first);
+  }
+
+  /** Takes one shard at a time, so that the look-ups in its filter overlap in memory. */
+  private static List<Target> targets(
+      Layout layout,
+      long[] masks,
+      long[] subjects,
+      long[] objects,
+      KeyFilters.Probe filter,
+      int first) {
+    long stores = 0;
+    for (long mask : masks) {
+      stores |= mask;
+    }
+    List<Target> targets = new ArrayList<>(2);
+    int[] picked = new int[masks.length];
+    for (; stores != 0; stores &= stores - 1) {
+      int store = Long.numberOfTrailingZeros(stores);
+      for (Shard shard : layout.shardsOf(store)) {
+        int count = 0;
+        for (int i = 0; i < masks.length; i++) {
+          picked[count] = i;
+          boolean here = subjects[i] == Footprint.ANY || shard.owns(subjects[i]);
+          count += here ? (int) (masks[i] >>> store & 1) : 0;
+        }
+        count = filter.keep(shard.id(), picked, count, subjects, objects);
+        if (count > 0) {
+          int[] keys = new int[count];
+          Arrays.setAll(keys, i -> first + picked[i]);
+          targets.add(new Target(shard, keys));
+        }
+      }
+    }
+    return targets;
+  }
+
+  /** Tells history of a request that found nothing, which a key filter might have saved. */
+  public void wasted(Query query, KeyFilters filters, Shard shard) {
+    Term predicate = pattern == null ? null : pattern.fixedPredicate();
+    if (pattern != null && predicate != null && !query.baseline()) {
+      if (isBound(pattern.subject())) {
+        filters.wasted(predicate, KeyFilters.Kind.SUBJECTS, shard);
+      }
+      if (isBound(pattern.object())) {
+        filters.wasted(predicate, KeyFilters.Kind.OBJECTS, shard);
+      }
+      if (isBound(pattern.subject()) && isBound(pattern.object())) {
+        filters.wasted(predicate, KeyFilters.Kind.PAIRS, shard);
+      }
+    }
+  }
+
+  /** Whether each key names its subject. */
+  public boolean bindsSubject() {
+    return pattern != null && isBound(pattern.subject());
+  }
+
+  private KeyFilters.Probe filter(Query query, KeyFilters filters) {
+    Term predicate = requireNonNull(pattern).fixedPredicate();
+    return predicate == null || query.baseline()
+        ? KeyFilters.Probe.NONE
+        : filters.probe(predicate, query.catalog().version());
+  }
+
+  private boolean isBound(Operand operand) {
+    return !(operand instanceof Operand.Variable(int slot))
+        || Arrays.binarySearch(keySlots, slot) >= 0;
+  }
+
+  private Place place(ShardRun run, @Nullable Operand operand, TupleSet keys) {
+    int index =
+        operand instanceof Operand.Variable(int slot) ? Arrays.binarySearch(keySlots, slot) : -1;
+    return new Place(
+        operand == null ? Terms.UNBOUND : run.constant(operand),
+        index < 0 ? null : keys.column(index));
+  }
+
+  /** Keeps, for each key, the stores that have its namespace in a place. */
+  private static void narrow(
+      long[] masks, NamespaceProof proof, Terms terms, Place place, int first) {
+    Slice slice = new Slice();
+    int namespace = 0;
+    long holding = -1;
+    for (int i = 0; i < masks.length; i++) {
+      if (place.id(first + i) != Terms.UNBOUND) {
+        terms.read(place.id(first + i), slice);
+        int own = slice.namespace();
+        if (holding == -1 || own != namespace) {
+          namespace = own;
+          holding = proof.stores(namespace);
+        }
+        masks[i] &= holding;
+      }
+    }
+  }
+
+  private static long homes(Catalog catalog, @Nullable List<Term> graphs) {
+    return graphs == null
+        ? -1L
+        : graphs.stream()
+            .mapToInt(catalog::home)
+            .filter(store -> store >= 0)
+            .mapToLong(store -> 1L << store)
+            .reduce(0, (a, b) -> a | b);
+  }
+
+  private static @Nullable Term termOf(Terms terms, int id) {
+    return id == Terms.UNBOUND ? null : terms.term(id);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.hindsight.query.prune;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.NamespaceProof;
+import dev.hindsight.query.plan.NamespaceProof.End;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.query.plan.Sources;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says why each pattern goes to the stores that it does. Stores that may not be read are never
+ * named.
+ */
+public final class SourceProofs {
+  private SourceProofs() {}
+
+  public static List<Map<String, Object>> of(Query query, Outline outline) {
+    Sources sources = new Sources(outline, query.catalog(), query.stores(), true);
+    List<Map<String, Object>> patterns = new ArrayList<>();
+    for (int item = 0; item < outline.items(); item++) {
+      Pattern pattern = outline.pattern(item);
+      if (pattern == null) {
+        continue;
+      }
+      List<String> kept = new ArrayList<>();
+      Map<String, List<String>> skipped = new TreeMap<>();
+      for (Store store : query.catalog().layout().liveStores()) {
+        if ((query.stores() & store.mask()) != 0) {
+          String proof = proof(query, pattern, store, sources.of(item));
+          (proof == null ? kept : skipped.computeIfAbsent(proof, _ -> new ArrayList<>()))
+              .add(store.name());
+        }
+      }
+      patterns.add(
+          new TreeMap<>(
+              Map.of(
+                  "item",
+                  item,
+                  "pattern",
+                  outline.describe(item),
+                  "kept",
+                  kept,
+                  "skipped",
+                  skipped)));
+    }
+    return patterns;
+  }
+
+  private static @Nullable String proof(Query query, Pattern pattern, Store store, long sources) {
+    Summary summary = query.catalog().summary();
+    Term predicate = pattern.fixedPredicate();
+    if (predicate == null) {
+      return null;
+    }
+    if ((summary.stores(predicate) & store.mask()) == 0) {
+      return "has never held the predicate";
+    }
+    if (excludes(
+        query,
+        pattern.subject(),
+        new NamespaceProof(summary, store.mask(), predicate, End.SUBJECT))) {
+      return "has no subject in the constant's namespace";
+    }
+    if (excludes(
+        query,
+        pattern.object(),
+        new NamespaceProof(summary, store.mask(), predicate, End.OBJECT))) {
+      return "has no object in the constant's namespace";
+    }
+    return (sources & store.mask()) == 0 ? "shares no namespace with a joined pattern" : null;
+  }
+
+  private static boolean excludes(Query query, Operand place, NamespaceProof proof) {
+    return switch (place) {
+      case Operand.Constant(Term term) -> proof.stores(term.namespace()) == 0;
+      case Operand.Parameter(int index) -> proof.stores(query.parameters()[index].namespace()) == 0;
+      case Operand.Variable _ -> false;
+    };
+  }
+}

@@ -1,0 +1,131 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Lookup;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ways around the steps of one plan that have met a hub. Each is planned when it is first
+ * needed, and kept with an account of what it has saved. Any thread may use them.
+ */
+public final class Detours {
+  /** Plans the same class of the same shape again. It may wait through a fiber. */
+  public interface Replanner {
+    /** A far better plan than the given one on amended beliefs, if there is one. */
+    Optional<Choices> better(Choices plan, Catalog catalog, UnaryOperator<Estimates> amendment);
+  }
+
+  /**
+   * Other steps are believed to have their mean fan-out, which their own hubs raise far above the
+   * usual one. A hub is made to look this much larger to match.
+   */
+  private static final double EMPHASIS = 8;
+
+  /** A hub in a store must be this much longer than one at hand to be worth starting again. */
+  private static final int REMOTE_FACTOR = 5;
+
+  /** Hubs come in sizes, each this many times the last. A larger one is worth a longer way. */
+  private static final int SIZE_FACTOR = 4;
+
+  private static final int SIZES = 4;
+
+  /** The most that a detour may be ahead or behind, in hubs' worth of work. */
+  private static final double MOST_CREDIT = 8;
+
+  private static final double MOST_DEBT = 3;
+  private static final long REST_NANOS = 20_000_000_000L;
+
+  private record Hub(Lookup lookup, int size) {}
+
+  /** One way around, or the knowledge that there is none. A lost update to it does no harm. */
+  static final class Detour {
+    final @Nullable PreparedPlan plan;
+    private volatile double credit;
+    private volatile long restsUntilNanos = System.nanoTime();
+
+    private Detour(@Nullable PreparedPlan plan) {
+      this.plan = plan;
+    }
+
+    /** One that keeps costing more than it saves is given a rest. */
+    void account(double savedMicros, double hubMicros) {
+      double sum = Math.min(MOST_CREDIT, credit + savedMicros / hubMicros);
+      if (sum < -MOST_DEBT) {
+        restsUntilNanos = System.nanoTime() + REST_NANOS;
+      }
+      credit = Math.max(sum, -MOST_DEBT);
+    }
+
+    boolean isOpen() {
+      return plan != null && System.nanoTime() - restsUntilNanos >= 0;
+    }
+  }
+
+  private final PreparedPlan plan;
+  private final Replanner replanner;
+  private final Map<Hub, Detour> known = new ConcurrentHashMap<>(2);
+
+  Detours(PreparedPlan plan, Replanner replanner) {
+    this.plan = plan;
+    this.replanner = replanner;
+  }
+
+  /** The detour that has saved the most, which may be the better plan for all queries. */
+  public Optional<Choices> best() {
+    return known.values().stream()
+        .filter(detour -> detour.credit > 0)
+        .max(Comparator.comparingDouble(detour -> detour.credit))
+        .map(detour -> detour.plan)
+        .map(PreparedPlan::choices);
+  }
+
+  /** The index entries up to which nothing can be gained by avoiding a look-up. */
+  long harmless(Lookup lookup) {
+    for (int size = 0; size < SIZES; size++) {
+      Detour detour = known.isEmpty() ? null : known.get(new Hub(lookup, size));
+      if (detour == null || detour.isOpen()) {
+        return least(size);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** The way around a look-up that is about to read so many entries for so many keys. */
+  Detour around(Query query, Lookup lookup, int keys, long entries) {
+    int size = 0;
+    while (size + 1 < SIZES && entries > least(size + 1)) {
+      size++;
+    }
+    Hub hub = new Hub(lookup, size);
+    Detour detour = known.get(hub);
+    if (detour == null) {
+      double perKey = EMPHASIS * (double) entries / keys;
+      Replanner avoiding =
+          (given, catalog, more) ->
+              replanner.better(
+                  given, catalog, beliefs -> more.apply(beliefs.withHub(lookup, perKey)));
+      Optional<Choices> other =
+          avoiding.better(plan.choices(), query.catalog(), UnaryOperator.identity());
+      // Beliefs that did not foresee a large hub may not know what would avoid it either.
+      if (other.isEmpty() && size > 0) {
+        other = avoiding.better(plan.choices(), query.catalog(), Estimates::hopeful);
+      }
+      detour =
+          new Detour(other.map(it -> new PreparedPlan(plan.outline(), it, avoiding)).orElse(null));
+      known.put(hub, detour);
+    }
+    return detour;
+  }
+
+  private long least(int size) {
+    return (long) (REMOTE_FACTOR * Math.pow(SIZE_FACTOR, size) * plan.choices().blindRows());
+  }
+}

@@ -1,0 +1,74 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.HashJoinOperator;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.query.plan.Leaves;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Makes the operators that reach beyond the gateway. */
+record GatewayLeaves(Catalog catalog) implements Leaves {
+  /** No index leads from a graph to its triples, so each probe may cost a scan of its store. */
+  private static final int MOST_PROBED_GRAPHS = 256;
+
+  @Override
+  public Operator remote(Dispatch dispatch) {
+    return new RemoteOperator(catalog, dispatch, false);
+  }
+
+  @Override
+  public Operator overlay(Dispatch stored, boolean named, int originSlot) {
+    return new OverlayOperator(
+        new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);
+  }
+
+  @Override
+  public Operator graphNames(int slot, Operator probe, Operator scan) {
+    Operator names = possibleNames(slot);
+    return (run, input, sink) ->
+        candidates(((QueryRun) run).query()).limit(MOST_PROBED_GRAPHS + 1).count()
+                > MOST_PROBED_GRAPHS
+            ? scan.run(run, input, sink)
+            : names.run(run, input, named -> probe.run(run, named, sink));
+  }
+
+  private static Operator possibleNames(int slot) {
+    return new HashJoinOperator(
+        (run, unit, sink) -> {
+          int[] names =
+              candidates(((QueryRun) run).query())
+                  .distinct()
+                  .mapToInt(
+                      graph -> {
+                        run.passed(1);
+                        return run.terms().intern(graph);
+                      })
+                  .toArray();
+          return new Batch(unit.with(slot, names).columns(), names.length).pushTo(sink);
+        },
+        new int[] {slot});
+  }
+
+  @Override
+  public Operator service(Algebra.Service service, ServiceUse use) {
+    return new ServiceOperator(service, use);
+  }
+
+  private static Stream<Term> candidates(Query query) {
+    List<Term> named = query.dataset().namedGraphs();
+    if (named != null) {
+      return named.stream();
+    }
+    Transaction transaction = query.transaction();
+    return Stream.concat(
+        query.catalog().graphs().keySet().stream(),
+        transaction == null ? Stream.empty() : transaction.inserted().stream().map(Quad::graph));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Sink;
+import dev.hindsight.engine.Table;
+import dev.hindsight.engine.TupleSet;
+import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.query.run.RemoteFragment.Sent;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer too long to remember, joined page by page. A row that several stores hold is left to
+ * the first of them, by asking the stores before whether they hold it too.
+ */
+final class LongAnswer {
+  private final QueryRun run;
+  private final RemoteFragment remote;
+  private final Leaves.Dispatch dispatch;
+  private final Fragment fragment;
+  private final TupleSet keys;
+  private final List<Sent> calls;
+  private final List<List<Page>> firstPages;
+  private @Nullable RemoteOperator checker;
+
+  /** The calls come in the order of their stores, each with the pages that it has given so far. */
+  LongAnswer(
+      QueryRun run,
+      RemoteFragment remote,
+      TupleSet keys,
+      List<Sent> calls,
+      List<List<Page>> firstPages) {
+    this.run = run;
+    this.remote = remote;
+    this.keys = keys;
+    this.calls = calls;
+    this.firstPages = firstPages;
+    dispatch = remote.dispatch;
+    fragment = dispatch.fragment();
+  }
+
+  /** Joins the rows to a batch whose keys are numbered, and says whether more are wanted. */
+  boolean join(Batch keyed, Sink sink) {
+    boolean wanted = true;
+
+    long remindedNanos = System.nanoTime();
+    for (int i = 0; wanted && i < firstPages.size(); i++) {
+      Sent sent = calls.get(i);
+      long earlierStores = (1L << sent.call().shard().store()) - 1;
+      Deque<Page> pages = new ArrayDeque<>(firstPages.set(i, List.of()));
+      for (int rows = remote.firstPageRows(run); wanted && !pages.isEmpty(); ) {
+        Page page = pages.removeFirst();
+        boolean more = pages.isEmpty() && !page.isLast();
+        int maxRows = run.pageRows();
+        rows = (int) Math.min(maxRows, 8L * rows);
+        if (more && rows == maxRows) {
+          sent.call().readAhead(rows);
+        }
+        int[][] columns = new int[remote.tableSlots.length][page.rows()];
+        page.read(run, sent.keys(), sent.keys().length, columns, 0, run.footprint());
+        Batch found = new Batch(columns, page.rows());
+        if (sent.overlaps() && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
+          found = withoutHeld(found, earlierStores);
+        }
+        Table table = new Table(remote.tableSlots);
+        table.addAll(found.columns(), found.size());
+        wanted = table.join(run, keyed, sink);
+        if (dispatch.forgets()) {
+          run.forgetTermsIfMany();
+        }
+        if (wanted && more) {
+          pages.add(remote.nextPage(run, sent, rows));
+        }
+        if (wanted
+            && System.nanoTime() - remindedNanos > run.federation().limits().keepAliveNanos()) {
+          keepAlive(i + 1);
+          remindedNanos = System.nanoTime();
+        }
+      }
+    }
+    return wanted;
+  }
+
+  /** Takes a row from each later call, since a replica drops a result that nobody reads. */
+  private void keepAlive(int from) {
+    for (int i = from; i < calls.size(); i++) {
+      if (!firstPages.get(i).getLast().isLast()) {
+        firstPages.get(i).add(remote.nextPage(run, calls.get(i), 1));
+      }
+    }
+  }
+
+  /** Those of a page's rows that none of some stores holds. */
+  private Batch withoutHeld(Batch found, long stores) {
+    int[][] columns = new int[fragment.slots()][];
+    for (int i = 0; i < fragment.keys().length; i++) {
+      int[] values = keys.column(i);
+      columns[fragment.keys()[i]] =
+          IntStream.range(0, found.size()).map(row -> values[found.value(0, row) - 1]).toArray();
+    }
+    for (int i = 1; i < remote.tableSlots.length; i++) {
+      columns[remote.tableSlots[i]] = found.columns()[i];
+    }
+    checker = checker == null ? newChecker() : checker;
+    boolean[] held = checker.matched(run, new Batch(columns, found.size()), stores);
+    return found.where(row -> !held[row]);
+  }
+
+  /** The same fragment with whole rows as its keys, which so asks whether a store holds them. */
+  private RemoteOperator newChecker() {
+    int[] whole =
+        IntStream.concat(Arrays.stream(fragment.keys()), Arrays.stream(fragment.outputs()))
+            .sorted()
+            .distinct()
+            .toArray();
+    Fragment check =
+        new Fragment(
+            fragment.plan(),
+            fragment.slots(),
+            fragment.items(),
+            fragment.parameters(),
+            whole,
+            new int[0],
+            true);
+    return new RemoteOperator(
+        run.query().catalog(),
+        new Leaves.Dispatch(check, dispatch.stores(), dispatch.route(), dispatch.keySlot(), false),
+        remote.defaultAsNamed);
+  }
+}

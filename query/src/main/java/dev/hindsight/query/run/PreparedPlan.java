@@ -1,0 +1,133 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Operators;
+import dev.hindsight.query.Served;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.plan.Sources;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan ready to run. Keep it: it compiles itself again when the layout changes, or the summary of
+ * one of its predicates, or what the serving copy covers of it.
+ */
+public final class PreparedPlan {
+  private static final int MAX_VARIANTS = 8;
+
+  /** The operators for one set of sources. */
+  record Compiled(Sources sources, PlanBuilder.Built built, Operator operator, Served served) {
+    Compiled(Sources sources, PlanBuilder.Built built, Operator operator) {
+      this(
+          sources,
+          built,
+          operator,
+          sources.isAllLocal() && !built.asksStores()
+              ? Served.COPY
+              : built.readsCopy() ? Served.MIXED : Served.STORES);
+    }
+  }
+
+  /** What was compiled, and the latest state that it is known to fit. */
+  private record Variant(
+      Summary summary,
+      Layout layout,
+      long stores,
+      PlanBuilder.Mode mode,
+      Coverage coverage,
+      Compiled compiled) {}
+
+  private final Outline outline;
+  private final Choices choices;
+  private final String id;
+  private final int[] outputs;
+  private final @Nullable Detours detours;
+  private volatile List<Variant> variants = List.of();
+
+  /** A plan that keeps to its order across stores, whatever it meets. */
+  public PreparedPlan(Outline outline, Choices choices) {
+    this(outline, choices, null);
+  }
+
+  /** A plan that races other plans around the hubs that it meets in stores. */
+  public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Replanner replanner) {
+    this.outline = outline;
+    this.choices = choices;
+    id = HexFormat.of().toHexDigits(choices.id());
+    outputs = outline.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
+    detours = replanner != null && outline.mayRunAnotherWay() ? new Detours(this, replanner) : null;
+  }
+
+  public Outline outline() {
+    return outline;
+  }
+
+  public Choices choices() {
+    return choices;
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public @Nullable Detours detours() {
+    return detours;
+  }
+
+  int[] outputs() {
+    return outputs;
+  }
+
+  Compiled compiled(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+    for (Variant variant : variants) {
+      if (variant.coverage == coverage
+          && variant.summary == catalog.summary()
+          && variant.layout == catalog.layout()
+          && variant.stores == stores
+          && variant.mode == mode) {
+        return variant.compiled;
+      }
+    }
+    return refit(catalog, stores, mode, coverage);
+  }
+
+  private Compiled refit(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+    // An update must hear of every key that it depends on, so there no pattern rules out another's.
+    Sources sources =
+        new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
+    List<Variant> others = new ArrayList<>();
+    Compiled compiled = null;
+    for (Variant variant : variants) {
+      if (variant.stores != stores
+          || variant.mode != mode
+          || !sources.isAsLocalAs(variant.compiled.sources)) {
+        others.add(variant);
+      } else if (variant.layout == catalog.layout()
+          && stillFits(variant.summary, catalog.summary())) {
+        compiled = variant.compiled;
+      }
+    }
+    if (compiled == null) {
+      PlanBuilder.Built built =
+          PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
+      compiled = new Compiled(sources, built, Operators.compile(built.plan()));
+    }
+    others.addFirst(
+        new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
+    variants = List.copyOf(others.subList(0, Math.min(MAX_VARIANTS, others.size())));
+    return compiled;
+  }
+
+  /** All that the operators take from a summary is about the predicates of their patterns. */
+  private boolean stillFits(Summary then, Summary now) {
+    return then == now || outline.everyPredicate(predicate -> now.agreesWith(then, predicate));
+  }
+}

@@ -1,0 +1,168 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.prune.KeyFilters;
+import dev.hindsight.query.prune.SourceProofs;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Network;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs plans. One engine serves all threads of a gateway. */
+public final class QueryEngine {
+  /** Runs that no other copy can take up start again, this often at most. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  /**
+   * Sizes. None of them changes a result.
+   *
+   * @param batchRows the rows that pass between operators at a time
+   * @param pageRows the rows that a replica sends at a time
+   * @param queryBytes the memory that one query may hold
+   * @param totalBytes the memory that all queries may hold together
+   * @param keepAliveNanos how often a long result reminds the shards whose turn has not come
+   * @param spillBytes the memory past which a query sorts, groups and removes repeats on disk
+   */
+  public record Limits(
+      int batchRows,
+      int pageRows,
+      long queryBytes,
+      long totalBytes,
+      long keepAliveNanos,
+      long spillBytes) {
+    public Limits(
+        int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos) {
+      this(batchRows, pageRows, queryBytes, totalBytes, keepAliveNanos, queryBytes / 2);
+    }
+
+    public static final Limits DEFAULT =
+        new Limits(
+            8192,
+            32_768,
+            Runtime.getRuntime().maxMemory() / 4,
+            Runtime.getRuntime().maxMemory() / 3,
+            TimeUnit.SECONDS.toNanos(30));
+  }
+
+  private final Federation federation;
+  private final WorkTotals totals = new WorkTotals();
+
+  public QueryEngine(Network network, Endpoints endpoints) {
+    this(network, endpoints, Limits.DEFAULT);
+  }
+
+  public QueryEngine(Network network, Endpoints endpoints, Limits limits) {
+    this(network, endpoints, limits, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** An engine that keeps its notes on long results in the folder {@code scratch}. */
+  public QueryEngine(Network network, Endpoints endpoints, Limits limits, Path scratch) {
+    federation =
+        new Federation(
+            network,
+            endpoints,
+            limits,
+            new Replicas(network),
+            new KeyFilters(network),
+            new AtomicLong(),
+            scratch);
+  }
+
+  /** The key filters that history has called for. They stay unused until they hear of commits. */
+  public KeyFilters keyFilters() {
+    return federation.filters();
+  }
+
+  /** The work of all runs so far, by metric name. */
+  public Map<String, Number> metrics() {
+    return totals.metrics();
+  }
+
+  /** Runs a plan, and gives up once it has done {@code budgetMicros} of {@link Work}. */
+  public RunStats run(Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
+    return run(query, plan, budgetMicros, _ -> 0, sink);
+  }
+
+  /**
+   * Runs a plan. Failures are thrown as {@link HindsightException}s.
+   *
+   * @param overrun asked when the work passes the budget. It returns a higher budget, or 0 to give
+   *     up. A run whose rows have begun to leave cannot give up, and goes on to its end.
+   */
+  public RunStats run(
+      Query query,
+      PreparedPlan plan,
+      double budgetMicros,
+      ToDoubleFunction<RunStats> overrun,
+      ResultSink sink) {
+    RunStats stats =
+        run(
+            query,
+            plan,
+            new QueryRun.Budget(budgetMicros, overrun),
+            sink,
+            new Race(this, query, plan, sink));
+    totals.add(stats);
+    return stats;
+  }
+
+  /** The same for any run of a race. */
+  RunStats run(Query query, PreparedPlan plan, QueryRun.Budget budget, ResultSink sink, Race race) {
+    Transaction transaction = query.transaction();
+    PlanBuilder.Mode mode =
+        transaction == null
+            ? PlanBuilder.Mode.FRAGMENTS
+            : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
+    for (int attempt = 1; ; attempt++) {
+      ServingCopy.State copy =
+          transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
+      PreparedPlan.Compiled compiled =
+          plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
+      ShardView view = open(copy, compiled.built(), query);
+      if (view == null) {
+        compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
+        view = ShardView.empty();
+      }
+      try (QueryRun run =
+          new QueryRun(
+              federation, query, view, plan.outline().items(), budget, sink, attempt > 1)) {
+        sink.served(compiled.served());
+        return run.execute(compiled, plan.outputs(), race);
+      } catch (ShardCall.CutShort failure) {
+        if (attempt == MAX_ATTEMPTS || !sink.reset()) {
+          throw failure;
+        }
+        if (failure.code() == ErrorCode.MEMORY_LIMIT && mode == PlanBuilder.Mode.FRAGMENTS) {
+          mode = PlanBuilder.Mode.PATTERNS;
+        }
+      }
+    }
+  }
+
+  /** A graph has one home, so hiding graphs hides stores. */
+  private static @Nullable ShardView open(
+      ServingCopy.State copy, PlanBuilder.Built plan, Query query) {
+    if (!plan.readsCopy()) {
+      return ShardView.empty();
+    }
+    return copy.open(plan.restricted() ? query::mayRead : null);
+  }
+
+  /** For each pattern, the stores that it goes to and the proof for each that it does not. */
+  public Map<String, Object> explainSources(Query query, Outline outline) {
+    return Map.of("patterns", SourceProofs.of(query, outline));
+  }
+}

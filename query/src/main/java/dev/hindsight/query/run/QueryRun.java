@@ -1,0 +1,321 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.engine.Footprint;
+import dev.hindsight.engine.ShardRun;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.Lookup;
+import dev.hindsight.query.plan.Work;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a query in a gateway: its open calls, and the work done for it. Its terms have the
+ * ids of the serving copy, if it reads that, so rows from the copy and from stores join as they
+ * are.
+ */
+final class QueryRun extends ShardRun implements AutoCloseable {
+
+  /** Memory below this is not worth counting against the gateway's total. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** A result that streams forgets its terms each time that they take this much. */
+  private static final long FORGET_BYTES = 8 << 20;
+
+  private static final int CROWDED_PAGE_ROWS = 2048;
+
+  /** More would wait at a replica for so long that it seemed dead. */
+  private static final int MOST_ASKED_AHEAD = 1024;
+
+  /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
+  private static final double DETOUR_ALLOWANCE = 2;
+
+  record Budget(double micros, ToDoubleFunction<RunStats> overrun) {}
+
+  /** Ends a run early. */
+  private static final class Left extends RuntimeException {
+    /** Whether another run has given the whole answer. */
+    final boolean overtaken;
+
+    Left(boolean overtaken) {
+      super(null, null, false, false);
+      this.overtaken = overtaken;
+    }
+  }
+
+  private final Federation federation;
+  private final Query query;
+  private final Budget budget;
+  private final ResultSink sink;
+
+  private final List<ShardCall> calls = new ArrayList<>();
+  private @Nullable Race race;
+  private Work ofDetours = Work.NONE;
+  private double limitMicros;
+
+  private int openCalls;
+  private long countedBytes;
+  private boolean sentSinceWait;
+  private boolean disturbed;
+  private boolean detoured;
+  private long stores;
+  private long resultRows;
+  private long requests;
+  private long rounds;
+  private long keys;
+  private long remoteProbes;
+  private long remoteEntries;
+  private long cells;
+  private long remoteRows;
+
+  QueryRun(
+      Federation federation,
+      Query query,
+      ShardView view,
+      int items,
+      Budget budget,
+      ResultSink sink,
+      boolean disturbed) {
+    super(
+        view,
+        query.parameters(),
+        query.dataset(),
+        query.footprint(),
+        System.currentTimeMillis(),
+        items,
+        federation.limits().batchRows(),
+        federation.limits().queryBytes());
+    this.federation = federation;
+    this.query = query;
+    this.budget = budget;
+    this.sink = sink;
+    this.disturbed = disturbed;
+    limitMicros = budget.micros;
+  }
+
+  RunStats execute(PreparedPlan.Compiled plan, int[] outputs, Race itsRace) {
+    race = itsRace;
+    query.deadline().check();
+    try {
+      plan.operator()
+          .run(
+              this,
+              Batch.unit(plan.built().slots()),
+              batch -> {
+                resultRows += batch.size();
+                willRead(batch, outputs, 0);
+                sink.rows(batch.columns(outputs), batch.size(), this);
+                spend((long) batch.size() * outputs.length);
+                return true;
+              });
+      return stats(true);
+    } catch (Left left) {
+      return stats(left.overtaken);
+    }
+  }
+
+  /** The most rows to ask for at a time. Some of the work on a page holds the loop throughout. */
+  int pageRows() {
+    return Math.min(
+        federation.limits().pageRows(), Fiber.isCrowded() ? CROWDED_PAGE_ROWS : Integer.MAX_VALUE);
+  }
+
+  Federation federation() {
+    return federation;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  @Nullable Footprint footprint() {
+    return query.footprint();
+  }
+
+  @Override
+  protected Deadline deadline() {
+    return query.deadline();
+  }
+
+  @Override
+  protected void breathe() {
+    checkLimits();
+    Fiber.breathe();
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    super.reserve(bytes);
+    long change = bytesHeld() - countedBytes;
+    if (Math.abs(change) > SMALL_BYTES) {
+      countedBytes += change;
+      if (federation.heldBytes().addAndGet(change) > federation.limits().totalBytes()
+          && change > 0) {
+        throw new HindsightException(
+            ErrorCode.OVERLOADED, "other large queries hold the gateway's memory");
+      }
+    }
+  }
+
+  @Override
+  protected long spillBytes() {
+    return federation.limits().spillBytes();
+  }
+
+  @Override
+  protected Path scratch() {
+    return federation.scratch();
+  }
+
+  @Override
+  public void forgetTermsIfMany() {
+    if (readyToForget(Math.min(FORGET_BYTES, spillBytes() / 2))) {
+      forgetStrangers();
+      forgetAll();
+    }
+  }
+
+  /** Notes a call, to be closed with the run. */
+  void opened(ShardCall call, Shard shard, long keyTerms) {
+    if (calls.size() >= 256 && Integer.bitCount(calls.size()) == 1) {
+      calls.removeIf(ShardCall::isFinished);
+    }
+    calls.add(call);
+    openCalls++;
+    reads(shard);
+    keys += keyTerms;
+  }
+
+  void callEnded() {
+    openCalls--;
+  }
+
+  void reads(Shard shard) {
+    stores |= 1L << shard.store();
+  }
+
+  void requested() {
+    requests++;
+    sentSinceWait = true;
+  }
+
+  boolean mayAskAhead() {
+    return openCalls < MOST_ASKED_AHEAD;
+  }
+
+  /** Notes that the run needs a reply, whether or not it has come yet. */
+  void needsReply() {
+    rounds += sentSinceWait ? 1 : 0;
+    sentSinceWait = false;
+  }
+
+  void received(Page page, int width) {
+    remoteProbes += page.probes();
+    remoteEntries += page.entries();
+    remoteRows += page.passed();
+    cells += (long) page.rows() * Math.max(1, width);
+  }
+
+  /** How many index entries a replica may read for a look-up before it tells of them. */
+  long quietEntries(@Nullable Lookup lookup) {
+    return race == null || lookup == null || resultRows > 0
+        ? Long.MAX_VALUE
+        : race.quietEntries(lookup);
+  }
+
+  /** Hears that replicas wait before so many entries. It returns only if they are to read them. */
+  void announced(@Nullable Lookup lookup, int keyCount, long entries) {
+    if (race == null || lookup == null || resultRows > 0) {
+      return;
+    }
+    RunStats other = race.around(lookup, keyCount, entries, work());
+    if (other != null) {
+      absorb(other);
+    }
+    if (other != null && other.finished()) {
+      // History must hear of the hub, or this plan would look good for having stopped.
+      count(lookup.item(), 0, rowsIn()[lookup.item()] > 0 ? entries : 0);
+      resultRows = other.resultRows();
+      throw new Left(true);
+    }
+    if (race.isLostAt(entries)) {
+      throw new Left(false);
+    }
+  }
+
+  private void absorb(RunStats other) {
+    ofDetours = ofDetours.plus(other.work());
+    stores |= other.stores();
+    disturbed |= other.disturbed();
+    detoured |= other.detoured();
+  }
+
+  void disturbed() {
+    disturbed = true;
+  }
+
+  void detoured() {
+    disturbed = true;
+    detoured = true;
+  }
+
+  void checkLimits() {
+    query.deadline().check();
+    if (limitMicros < Double.POSITIVE_INFINITY
+        && work().micros() > limitMicros * (detoured ? DETOUR_ALLOWANCE : 1)) {
+      limitMicros = budget.overrun.applyAsDouble(stats(false));
+      if (limitMicros <= work().micros()) {
+        if (sink.reset()) {
+          throw new Left(false);
+        }
+        limitMicros = Double.POSITIVE_INFINITY;
+      }
+    }
+  }
+
+  private Work work() {
+    return new Work(
+            requests,
+            rounds,
+            keys,
+            probes() + remoteProbes,
+            entries() + remoteEntries,
+            cells,
+            rowsPassed() + remoteRows)
+        .plus(ofDetours);
+  }
+
+  private RunStats stats(boolean finished) {
+    return new RunStats(
+        finished ? rowsIn() : rowsIn().clone(),
+        finished ? rowsOut() : rowsOut().clone(),
+        work(),
+        stores,
+        resultRows,
+        finished,
+        disturbed,
+        detoured);
+  }
+
+  @Override
+  public void close() {
+    calls.forEach(ShardCall::close);
+    releaseStrangers();
+    view().close();
+    if (countedBytes != 0) {
+      federation.heldBytes().addAndGet(-countedBytes);
+    }
+  }
+}

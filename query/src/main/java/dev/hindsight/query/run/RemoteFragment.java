@@ -1,0 +1,179 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Terms;
+import dev.hindsight.engine.TupleSet;
+import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.query.prune.ShardRouter;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A fragment that stores run: how it is sent to a shard, and how the first rows are read. */
+final class RemoteFragment {
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final int MIN_PAGE_ROWS = 16;
+  private static final int BRIEF_TURNS = 8;
+
+  /**
+   * A request, the numbers of its keys, and whether rows like its own may come from another store.
+   */
+  record Sent(ShardCall call, int[] keys, boolean overlaps) {}
+
+  final Leaves.Dispatch dispatch;
+
+  /** Whether its named graphs are those that make up the default graph. */
+  final boolean defaultAsNamed;
+
+  /** The slots of a page's columns: the key's number, from 1, then the outputs. */
+  final int[] tableSlots;
+
+  private final Fragment fragment;
+  private final byte[] fragmentBytes;
+
+  RemoteFragment(Leaves.Dispatch dispatch, boolean defaultAsNamed) {
+    this.dispatch = dispatch;
+    this.defaultAsNamed = defaultAsNamed;
+    fragment = dispatch.fragment();
+    fragmentBytes = fragment.toBytes();
+    tableSlots =
+        IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs()))
+            .toArray();
+  }
+
+  Dataset dataset(QueryRun run) {
+    Dataset dataset = run.query().dataset();
+    return defaultAsNamed ? new Dataset(null, dataset.defaultGraphs()) : dataset;
+  }
+
+  /** Sends a shard its keys, in as many requests as they need. */
+  void send(
+      QueryRun run, TupleSet tuples, ShardRouter.Target target, boolean overlaps, List<Sent> into) {
+    Catalog catalog = run.query().catalog();
+    Shard shard = target.shard();
+    int width = fragment.keys().length;
+    Slice slice = new Slice();
+    for (int next = 0; next < target.keys().length; ) {
+      int from = next;
+      Encoder keys = Encoder.SPARES.borrow();
+      for (; next < target.keys().length && keys.size() < MAX_REQUEST_BYTES; next++) {
+        for (int i = 0; i < width; i++) {
+          int id = tuples.column(i)[target.keys()[next]];
+          if (id == Terms.UNBOUND) {
+            keys.number(0);
+          } else {
+            run.terms().read(id, slice);
+            keys.slice(slice);
+          }
+        }
+      }
+      int[] numbers = new int[next - from];
+      Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
+      Encoder head = Encoder.SPARES.borrow();
+
+      Requests.open(
+          head,
+          new Requests.Header(
+              shard.id(),
+              catalog.version(),
+              catalog.lastCommit(shard.id()),
+              firstPageRows(run),
+              quietEntries(run),
+              run.query().deadline().remainingMillis(),
+              run.nowMillis(),
+              run.footprint() != null,
+              Fiber.isLong()),
+          fragment,
+          fragmentBytes,
+          dataset(run),
+          run);
+      byte[] request = head.number(numbers.length).followedBy(keys);
+      Encoder.SPARES.giveBack(head);
+      Encoder.SPARES.giveBack(keys);
+      into.add(
+          new Sent(
+              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
+              numbers,
+              overlaps));
+    }
+  }
+
+  /**
+   * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
+   * size, so a short answer may take many. They are asked for in turn, so that all shards work.
+   */
+  List<List<Page>> firstPages(QueryRun run, List<Sent> calls, int keyCount) {
+    int full = firstPageRows(run);
+    // With this many rows in hand from one shard, slower ones are waited for only briefly.
+    int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
+    List<List<Page>> pages = new ArrayList<>(calls.size());
+    calls.forEach(_ -> pages.add(new ArrayList<>(1)));
+    int[] rows = new int[calls.size()];
+    int most = 0;
+    boolean more = true;
+    for (int turn = 0; more && (turn < BRIEF_TURNS || most < enough); turn++) {
+      more = false;
+      long announced = 0;
+      long read = 0;
+      for (int i = 0; i < rows.length; i++) {
+        if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
+          Page page = nextPage(run, calls.get(i), full);
+          pages.get(i).add(page);
+          rows[i] += page.rows();
+          most = Math.max(most, rows[i]);
+          announced += page.announced();
+          read += page.announced() == 0 ? page.entries() : 0;
+          if (rows[i] < full && !page.isLast()) {
+            more = true;
+            if (page.announced() == 0) {
+              calls.get(i).call.readAhead(full);
+            }
+          }
+        }
+      }
+      if (announced > 0) {
+        run.announced(dispatch.lookup(), keyCount, announced + read);
+        for (int i = 0; i < rows.length; i++) {
+          if (rows[i] < full) {
+            calls.get(i).call.readAhead(full);
+          }
+        }
+      }
+    }
+    return pages;
+  }
+
+  /** A hub may lie in one store or be spread over all. Under a LIMIT it is not read whole. */
+  private long quietEntries(QueryRun run) {
+    long inAll = run.quietEntries(dispatch.lookup());
+    return inAll == Long.MAX_VALUE || dispatch.pageRows() != Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : (long) (inAll / Math.sqrt(Long.bitCount(dispatch.stores())));
+  }
+
+  int firstPageRows(QueryRun run) {
+    return (int)
+        Math.min(
+            run.federation().limits().pageRows(),
+            Math.max(MIN_PAGE_ROWS, 4 * Math.min(dispatch.pageRows(), Integer.MAX_VALUE)));
+  }
+
+  Page nextPage(QueryRun run, Sent sent, int rows) {
+    Page page = sent.call.page(rows);
+    run.received(page, fragment.outputs().length);
+    if (!page.isLast()) {
+      // Rows that have not been joined yet still show why a run is over its budget.
+      run.checkLimits();
+    }
+    return page;
+  }
+}

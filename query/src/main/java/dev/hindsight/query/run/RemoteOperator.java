@@ -1,0 +1,291 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.engine.Batch;
+import dev.hindsight.engine.Operator;
+import dev.hindsight.engine.Run;
+import dev.hindsight.engine.Sink;
+import dev.hindsight.engine.Table;
+import dev.hindsight.engine.TupleSet;
+import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.query.prune.Covers;
+import dev.hindsight.query.prune.ShardRouter;
+import dev.hindsight.query.run.RemoteFragment.Sent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Joins batches to a fragment that stores run.
+ *
+ * <p>Each distinct key is sent once, to the shards that may match it, and what comes back is
+ * remembered for later batches. Rows that several stores gave count once. An answer too long to
+ * remember is a {@link LongAnswer}.
+ */
+final class RemoteOperator implements Operator {
+  /** The keys that one run has asked about, and the rows that they gave. */
+  private final class Memory {
+    final TupleSet keys = new TupleSet(fragment.keys().length);
+    final Table rows = new Table(remote.tableSlots);
+    final List<Sent> pending = new ArrayList<>();
+
+    boolean mayLackStores;
+    int unreadKeys;
+    long bytes;
+  }
+
+  private final Leaves.Dispatch dispatch;
+  private final Fragment fragment;
+  private final RemoteFragment remote;
+  private final ShardRouter router;
+  private final boolean isCoverable;
+
+  /**
+   * Prepares a fragment.
+   *
+   * @param defaultAsNamed whether its named graphs are those that make up the default graph
+   */
+  RemoteOperator(Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed) {
+    this.dispatch = dispatch;
+    remote = new RemoteFragment(dispatch, defaultAsNamed);
+    fragment = dispatch.fragment();
+
+    router = new ShardRouter(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
+    isCoverable = Long.bitCount(dispatch.stores()) > 1 && router.bindsSubject();
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    QueryRun query = (QueryRun) run;
+    if (query.mayAskAhead()) {
+      ask(query, memory(run, input), input, -1L, true);
+    }
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    return join((QueryRun) run, input, -1L, true, sink);
+  }
+
+  /** Ends the run's requests, and forgets its rows. */
+  private void discard(Run run) {
+    if (run.existing(this) instanceof Memory memory) {
+      memory.pending.forEach(sent -> sent.call().close());
+      forget(run, memory);
+    }
+  }
+
+  private boolean join(QueryRun run, Batch input, long stores, boolean covered, Sink sink) {
+    Memory memory = memory(run, input);
+    Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores, covered));
+    Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
+    List<Sent> pending = memory.pending;
+    if (pending.isEmpty()) {
+      run.count(dispatch.firstItem(), memory.unreadKeys, 0);
+      memory.unreadKeys = 0;
+      return memory.rows.join(run, keyed, unkeyed);
+    }
+    List<List<Page>> pages = remote.firstPages(run, pending, Math.max(1, memory.unreadKeys));
+    boolean complete = true;
+    for (List<Page> own : pages) {
+      complete &= own.getLast().isLast();
+    }
+
+    if (!complete) {
+
+      forget(run, memory);
+      if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
+        // Page by page, a row is left to the first store that holds it, so all must be asked.
+        pending.forEach(sent -> sent.call().close());
+        return join(run, input, stores, false, sink);
+      }
+      // A fragment that is stopped early never says what it read.
+      if (run.footprint() != null) {
+        run.footprint().overflow();
+      }
+      boolean wanted =
+          memory.rows.join(run, keyed, unkeyed)
+              && new LongAnswer(run, remote, memory.keys, pending, pages).join(keyed, unkeyed);
+      pending.forEach(sent -> sent.call().stop());
+      return wanted;
+    }
+    remember(run, memory, pages);
+
+    return memory.rows.join(run, keyed, unkeyed);
+  }
+
+  private Memory memory(Run run, Batch input) {
+    Memory memory = run.local(this, Memory::new);
+    if (memory.pending.isEmpty()
+        && (memory.rows.size() + memory.keys.size() > 8 * run.batchRows()
+            || isInTheWay(memory, input))
+        && fragment.keys().length > 0) {
+      forget(run, memory);
+      return run.local(this, Memory::new);
+    }
+    return memory;
+  }
+
+  /** A few new keys, as on each level of a deep path, are not worth indexing all old rows again. */
+  private boolean isInTheWay(Memory memory, Batch input) {
+    if (memory.rows.size() < 16L * input.size() + 256) {
+      return false;
+    }
+    int[][] columns = input.columns(fragment.keys());
+    return IntStream.range(0, input.size()).allMatch(row -> memory.keys.find(columns, row) < 0);
+  }
+
+  private void forget(Run run, Memory memory) {
+    run.forget(this);
+    run.release(memory.bytes);
+  }
+
+  /**
+   * Sends the keys that are new, and returns each row's key number.
+   *
+   * @param covered whether to leave out the stores that {@link Covers} allows
+   */
+  private int[] ask(QueryRun run, Memory memory, Batch input, long stores, boolean covered) {
+    int first = memory.keys.size();
+    int[][] columns = input.columns(fragment.keys());
+    int[] numbers = new int[input.size()];
+    memory.keys.expect(input.size());
+    for (int row = 0; row < numbers.length; row++) {
+      numbers[row] = memory.keys.add(columns, row) + 1;
+    }
+    if (memory.keys.size() > first) {
+      memory.unreadKeys += memory.keys.size() - first;
+      Dataset dataset = remote.dataset(run);
+      Covers.Probe covers =
+          covered && isCoverable
+              ? run.federation().filters().covers().probe(run.query(), dispatch.route())
+              : Covers.Probe.NONE;
+      memory.mayLackStores |= covers != Covers.Probe.NONE;
+      List<ShardRouter.Target> targets =
+          router.route(
+              run,
+              run.query(),
+              memory.keys,
+              first,
+              stores,
+              dataset,
+              run.federation().filters(),
+              covers);
+
+      send(run, memory, targets);
+    }
+    return numbers;
+  }
+
+  private void send(QueryRun run, Memory memory, List<ShardRouter.Target> targets) {
+    boolean overlaps =
+        !fragment.distinct()
+            && targets.size() > 1
+            && targets.getFirst().shard().store() != targets.getLast().shard().store();
+    for (ShardRouter.Target target : targets) {
+      remote.send(run, memory.keys, target, overlaps, memory.pending);
+    }
+  }
+
+  private void remember(QueryRun run, Memory memory, List<List<Page>> pages) {
+    int total = 0;
+    boolean overlaps = false;
+    int answering = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      int before = total;
+      for (Page page : pages.get(i)) {
+        total += page.rows();
+      }
+      Sent sent = memory.pending.get(i);
+      overlaps |= sent.overlaps();
+      answering += total > before ? 1 : 0;
+      if (pages.get(i).size() == 1 && pages.get(i).getFirst().entries() == 0) {
+        router.wasted(run.query(), run.federation().filters(), sent.call().shard());
+      }
+    }
+    int[][] columns = new int[remote.tableSlots.length][total];
+    int at = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      int[] keys = memory.pending.get(i).keys();
+
+      for (Page page : pages.get(i)) {
+        page.read(run, keys, keys.length, columns, at, run.footprint());
+        at += page.rows();
+      }
+
+      // Replicas count a key once for each shard that got it.
+      run.count(dispatch.firstItem(), -keys.length, 0);
+    }
+    run.count(dispatch.firstItem(), memory.unreadKeys, 0);
+    memory.unreadKeys = 0;
+    Batch rows = new Batch(columns, total);
+    if (overlaps && answering > 1) {
+      TupleSet seen = new TupleSet(columns.length).expect(total);
+      rows = rows.where(row -> seen.addIfNew(columns, row));
+      if (isCoverable && rows.size() < total) {
+        noteRepeats(run, memory.pending, pages, rows.size());
+      }
+    }
+    memory.pending.clear();
+    memory.rows.addAll(rows.columns(), rows.size());
+    long bytes = Table.bytes(columns.length, rows.size());
+    memory.bytes += bytes;
+    run.reserve(bytes);
+  }
+
+  /** Tells history if one store gave all the distinct rows, and others only some of them again. */
+  private void noteRepeats(QueryRun run, List<Sent> calls, List<List<Page>> pages, int distinct) {
+    int[] rowsByStore = new int[Long.SIZE - Long.numberOfLeadingZeros(dispatch.stores())];
+    for (int i = 0; i < calls.size(); i++) {
+      for (Page page : pages.get(i)) {
+        rowsByStore[calls.get(i).call().shard().store()] += page.rows();
+      }
+    }
+    int covering = -1;
+    long repeating = 0;
+    for (int store = 0; store < rowsByStore.length; store++) {
+      if (rowsByStore[store] == distinct) {
+        covering = store;
+      } else if (rowsByStore[store] > 0) {
+        repeating |= 1L << store;
+      }
+    }
+    if (covering >= 0) {
+      Federation federation = run.federation();
+      Query cause = run.query();
+      federation
+          .filters()
+          .covers()
+          .repeated(
+              cause,
+              dispatch.route(),
+              repeating,
+              covering,
+              (catalog, pair, hashes) ->
+                  new Difference(federation, cause, catalog, pair).subjects(hashes));
+    }
+  }
+
+  /** For each row, whether one of some stores has a match. Nothing is remembered. */
+  boolean[] matched(QueryRun run, Batch rows, long stores) {
+    int origin = fragment.slots() - 1;
+    boolean[] held = new boolean[rows.size()];
+    join(
+        run,
+        rows.numbered(origin),
+        stores,
+        false,
+        matches -> {
+          for (int row = 0; row < matches.size(); row++) {
+            held[matches.value(origin, row) - 1] = true;
+          }
+          return true;
+        });
+    discard(run);
+    return held;
+  }
+}

@@ -1,0 +1,322 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.wire.Network;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the copy of a shard to ask, from what each event loop has just seen of the nodes. It knows
+ * nothing of plans, and plans learn nothing from it, so a pause moves requests and no join order.
+ *
+ * <p>A loop keeps to one copy while that answers, so that its requests share packets. It turns to
+ * another when its own is silent, has failed, has long been slow, or has a much longer queue. A
+ * mirror is used only when no copy at home is well, and then only as fast as it answers.
+ */
+final class Replicas {
+  private static final long SILENT_NANOS = 8_000_000;
+  private static final long FAILED_NANOS = 500_000_000;
+  private static final int LOYALTY = 8;
+  private static final int NEAREST_COPIES = 3;
+  private static final int MIRROR_IN_FLIGHT = 64;
+  private static final long MIRROR_PENALTY = 1L << 20;
+  private static final long SLOW_PENALTY = 1L << 25;
+  private static final long SILENT_PENALTY = 1L << 30;
+  private static final long FAILED_PENALTY = 1L << 50;
+
+  /**
+   * One request in this many goes to each copy in turn, to keep all warm and their speeds known.
+   */
+  private static final int REQUESTS_PER_PROBE = 64;
+
+  /** A typical time changes by a factor of e in no less than this, and by little at once. */
+  private static final long CREEP_NANOS = 2_500_000_000L;
+
+  private static final double MAX_CREEP = 0.1;
+
+  /** Differences below this are noise. */
+  private static final double SLOW_FLOOR_NANOS = 400_000;
+
+  /** Each request earns this share of a hedge, up to a burst. */
+  private static final double HEDGE_SHARE = 0.05;
+
+  private static final double HEDGE_BURST = 200;
+
+  /** A reply is late once it has waited this long, plus eight times what the quicker ones wait. */
+  private static final long LATE_NANOS = 10_000_000;
+
+  /** A shard is congested once it has had requests, and no reply but late ones, for this long. */
+  private static final long STANDING_NANOS = 100_000_000;
+
+  /** It stays so for this long after a late reply. */
+  private static final long CONGESTED_NANOS = 500_000_000;
+
+  /** Or for this long, if queries still have to wait for their turn at it. */
+  private static final long MOST_CONGESTED_NANOS = 10_000_000_000L;
+
+  /** One loop's view of one node. */
+  static final class Node {
+    final String name;
+    private final AtomicInteger inFlight = new AtomicInteger();
+    private long heardNanos;
+    private long failedNanos = System.nanoTime() - FAILED_NANOS;
+    private long sampledNanos;
+    private long quickestNanos = Long.MAX_VALUE;
+
+    /**
+     * Creeps toward the median time of a request, too slowly for a pause to move it. 0 if unknown.
+     */
+    private double typicalNanos;
+
+    Node(String name) {
+      this.name = name;
+    }
+
+    void sent(long now) {
+      if (inFlight.getAndIncrement() == 0) {
+        heardNanos = now;
+      }
+    }
+
+    void answered(long sentNanos, boolean well) {
+      inFlight.decrementAndGet();
+      heardNanos = System.nanoTime();
+      if (!well) {
+        failedNanos = heardNanos;
+        return;
+      }
+      quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
+      double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
+      sampledNanos = heardNanos;
+      typicalNanos =
+          typicalNanos == 0
+              ? SLOW_FLOOR_NANOS
+              : (double) (heardNanos - sentNanos) > typicalNanos
+                  ? typicalNanos * step
+                  : typicalNanos / step;
+    }
+
+    /** For how long it has owed a reply and sent none. */
+    long silenceNanos(long now) {
+      return inFlight.get() == 0 ? 0 : now - heardNanos;
+    }
+
+    long penalty(long now) {
+      long silence = silenceNanos(now);
+      return inFlight.get()
+          + (silence > SILENT_NANOS ? SILENT_PENALTY + silence : 0)
+          + (now - failedNanos < FAILED_NANOS ? FAILED_PENALTY : 0);
+    }
+  }
+
+  /** A shard's copies in one loop's order of preference. Mirrors follow the first {@code home}. */
+  static final class Copies {
+    private final Node[] nodes;
+    private final int home;
+    private int requests;
+
+    /** The mask of copies that have long been much slower than another. */
+    private long slow;
+
+    private final AtomicInteger unanswered = new AtomicInteger();
+    private long promptNanos;
+    private long lateNanos = System.nanoTime() - MOST_CONGESTED_NANOS;
+    private long congestedUntilNanos = lateNanos;
+
+    Copies(Node[] nodes, int home) {
+      this.nodes = nodes;
+      this.home = home;
+    }
+
+    Node[] nodes() {
+      return nodes;
+    }
+
+    /** Whether its queue stands, while those of other shards do not. */
+    boolean isCongested(long now) {
+      if (unanswered.get() > 0 && now - promptNanos > STANDING_NANOS) {
+        lateNanos = now;
+        prolongCongestion(now);
+      }
+      return now - congestedUntilNanos < 0;
+    }
+
+    /** Notes a sign that it is still in more demand than it can meet. */
+    void prolongCongestion(long now) {
+      if (now - lateNanos < MOST_CONGESTED_NANOS) {
+        congestedUntilNanos = now + CONGESTED_NANOS;
+      }
+    }
+
+    void asked(long now) {
+      if (unanswered.getAndIncrement() == 0) {
+        promptNanos = now;
+      }
+    }
+
+    void answered(boolean late, long now) {
+      unanswered.decrementAndGet();
+      if (!late) {
+        promptNanos = now;
+      } else if (now - congestedUntilNanos < 0) {
+        lateNanos = now;
+        prolongCongestion(now);
+      }
+    }
+
+    /** The index of the best copy that is not in a mask, or -1. */
+    int best(long excluded, long now) {
+      if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
+        judgeSpeeds();
+        int probed = Math.floorMod(requests / REQUESTS_PER_PROBE, nodes.length);
+        if (nodes[probed].penalty(now) <= LOYALTY) {
+          return probed;
+        }
+      }
+      int best = -1;
+      long lowest = Long.MAX_VALUE;
+      for (int i = 0; i < nodes.length && lowest > LOYALTY; i++) {
+        long penalty =
+            nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
+        if (i >= home) {
+          penalty +=
+              nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
+        }
+        if ((excluded >>> i & 1) == 0 && penalty < lowest) {
+          best = i;
+          lowest = penalty;
+        }
+      }
+      return best;
+    }
+
+    /** Whether this is a mirror, and a copy at home is silent but has not long been slow. */
+    boolean standsIn(int copy, long now) {
+      return copy >= home
+          && IntStream.range(0, home)
+              .anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > SILENT_NANOS);
+    }
+
+    /** A copy turns slow at four times the fastest's time, and well again at twice. */
+    private void judgeSpeeds() {
+      double fastest = Double.MAX_VALUE;
+      for (Node node : nodes) {
+        fastest =
+            node.typicalNanos == 0
+                ? fastest
+                : Math.min(fastest, Math.max(SLOW_FLOOR_NANOS, node.typicalNanos));
+      }
+      for (int i = 0; i < nodes.length; i++) {
+        double ratio = nodes[i].typicalNanos / fastest;
+        slow = ratio > 4 ? slow | 1L << i : ratio < 2 ? slow & ~(1L << i) : slow;
+      }
+    }
+  }
+
+  /** The state of one thread. */
+  static final class View {
+    private final Network network;
+    private final int preference;
+    private final Map<String, Node> nodes = new HashMap<>();
+    private @Nullable Copies[] byShard = new Copies[0];
+    private long epoch = -1;
+    private double hedges = HEDGE_BURST;
+
+    /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
+    private double usualWaitNanos = STANDING_NANOS;
+
+    View(Network network, int preference) {
+      this.network = network;
+      this.preference = preference;
+    }
+
+    Copies copies(Layout layout, Shard shard) {
+      hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
+      if (layout.epoch() != epoch) {
+        epoch = layout.epoch();
+        byShard = new Copies[layout.shards().size()];
+      }
+      Copies copies = byShard[shard.id()];
+      if (copies == null) {
+        copies = order(shard);
+        byShard[shard.id()] = copies;
+      }
+      return copies;
+    }
+
+    /** Notes the first outcome of a request that a shard was {@link Copies#asked}. */
+    void answered(Copies copies, Node node, long askedNanos) {
+      long waitNanos = node.heardNanos - askedNanos - node.quickestNanos;
+      usualWaitNanos =
+          Math.max(1000, usualWaitNanos * (waitNanos > usualWaitNanos ? 1.003 : 0.991));
+      copies.answered(waitNanos > LATE_NANOS + 8 * usualWaitNanos, node.heardNanos);
+    }
+
+    /** A hedge that won was no waste, and costs nothing. */
+    void returnHedge() {
+      hedges++;
+    }
+
+    boolean takeHedge() {
+      boolean allowed = hedges >= 1;
+      hedges -= allowed ? 1 : 0;
+      return allowed;
+    }
+
+    /**
+     * Each copy in use costs a connection and probes, so of many, only the voters and a few are.
+     */
+    private List<String> nearest(List<String> copies, Shard shard) {
+      List<String> sorted =
+          copies.stream().sorted(Comparator.comparingInt(network::distance)).toList();
+      return Stream.concat(
+              sorted.stream().limit(NEAREST_COPIES),
+              sorted.stream().filter(shard.voters()::contains))
+          .distinct()
+          .toList();
+    }
+
+    private Copies order(Shard shard) {
+      List<String> home = new ArrayList<>(shard.voters());
+      List<String> mirrors = new ArrayList<>();
+      shard
+          .followers()
+          .forEach(
+              follower ->
+                  (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
+      // Copies on one machine share its cores, so spreading over them only keeps more caches cold.
+      boolean together = home.stream().allMatch(network::sharesMachine);
+      Collections.rotate(
+          home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
+      Collections.rotate(mirrors, preference);
+      List<String> near = nearest(home, shard);
+      return new Copies(
+          Stream.concat(near.stream(), mirrors.stream())
+              .limit(Long.SIZE - 1)
+              .map(name -> nodes.computeIfAbsent(name, Node::new))
+              .toArray(Node[]::new),
+          near.size());
+    }
+  }
+
+  @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
+  private final ThreadLocal<View> views;
+
+  Replicas(Network network) {
+    AtomicInteger next = new AtomicInteger(network.self().hashCode() & 0xFFFF);
+    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement()));
+  }
+
+  View view() {
+    return views.get();
+  }
+}

@@ -1,0 +1,383 @@
+package dev.hindsight.query.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.engine.fragment.Delivered;
+import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fragment on one shard. It asks another copy when the first fails or is slow, and reads on
+ * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
+ * and the rows that have been {@link Delivered} are left out.
+ */
+final class ShardCall {
+  private static final long HEDGE_NANOS = 20_000_000;
+
+  /** After this long, a hedge needs no budget. */
+  private static final long OVERDUE_NANOS = 400_000_000;
+
+  private static final long TIMEOUT_MILLIS = 4000;
+
+  /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
+  private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
+
+  /** A fault in the fragment itself would stop every copy at the same row. */
+  private static final int MOST_RESTARTS = 8;
+
+  /**
+   * Copies that cannot be reached are tried this often; one that is getting ready, until the
+   * timeout.
+   */
+  private static final int PASSES = 3;
+
+  private static final long PAUSE_BETWEEN_PASSES_NANOS = 10_000_000;
+
+  /** The rows so far cannot be completed. The query may start again. */
+  static final class CutShort extends HindsightException {
+    CutShort(ErrorCode code, String message) {
+      super(code, message);
+    }
+  }
+
+  /** A request to the copy of that index, for its first page or for its next. */
+  private record Attempt(int copy, boolean opens, CompletableFuture<byte[]> reply) {}
+
+  private final QueryRun run;
+  private final Shard shard;
+  private final Fragment fragment;
+  private final byte[] request;
+  private final Replicas.View view;
+  private final Replicas.Copies copies;
+  private final List<Attempt> attempts = new ArrayList<>(1);
+
+  private final long startNanos;
+  private long wantedNanos;
+  private long sentNanos;
+  private long tried;
+  private int passes = 1;
+  private int restarts;
+  private boolean gettingReady;
+  private boolean finished;
+  private boolean stalled;
+
+  /** Whether the first reply, which shows how congested the shard is, is still to come. */
+  private boolean timing;
+
+  /** The copy whose rows are being read, once one has answered. */
+  private int chosen = -1;
+
+  /** Where that copy waits, or 0 if it does not. */
+  private long cursor;
+
+  /** Null while no page has left rows to come. */
+  private @Nullable Delivered delivered;
+
+  private @Nullable HindsightException lastFailure;
+
+  ShardCall(QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
+
+    this.run = run;
+    this.shard = shard;
+    this.fragment = fragment;
+    this.request = request;
+    view = run.federation().replicas().view();
+    copies = view.copies(run.query().catalog().layout(), shard);
+    long now = System.nanoTime();
+    // A long query's requests wait their turn at a replica, however idle it is.
+    timing = !Fiber.isLong();
+    if (timing && copies.isCongested(now)) {
+      run.disturbed();
+      if (run.query().congestion().awaitTurn(storeName())) {
+        now = System.nanoTime();
+        copies.prolongCongestion(now);
+      }
+    }
+    if (timing) {
+      copies.asked(now);
+    }
+    startNanos = now;
+    wantedNanos = now;
+    run.opened(this, shard, keyTerms);
+    run.requested();
+    askAnother(now);
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Asks for the next page ahead of need. */
+  void readAhead(int rows) {
+    if (cursor != 0) {
+      run.requested();
+      byte[] next = Requests.next(cursor, rows);
+      cursor = 0;
+      send(chosen, false, next, System.nanoTime());
+    }
+  }
+
+  /** Waits for the first page, or the next. */
+  Page page(int rows) {
+    readAhead(rows);
+    run.needsReply();
+    if (chosen >= 0) {
+      wantedNanos = System.nanoTime();
+    }
+    while (true) {
+      for (int i = 0; i < attempts.size(); i++) {
+        Attempt attempt = attempts.get(i);
+        if (attempt.reply.isDone()) {
+          attempts.remove(i--);
+          if (!attempt.reply.isCompletedExceptionally()) {
+            if (i >= 0) {
+              view.returnHedge();
+            }
+            return accept(attempt);
+          }
+          failed(HindsightException.of(attempt.reply.exceptionNow()));
+        }
+      }
+      long now = System.nanoTime();
+      if (attempts.isEmpty()) {
+        failOver(now);
+        continue;
+      }
+      long patience = patienceNanos(now);
+      if (now - sentNanos >= patience) {
+        sentNanos = now;
+        hedge(now, patience);
+        continue;
+      }
+      waitForAny(patience - (now - sentNanos));
+      run.query().deadline().check();
+    }
+  }
+
+  /** Ends a call whose other rows are not wanted, once those taken are known to fit together. */
+  void stop() {
+    while (!finished && delivered != null && !delivered.isBorneOut()) {
+      page(run.federation().limits().pageRows());
+    }
+    close();
+  }
+
+  /** Stops whatever replicas still do or hold for this call. */
+  void close() {
+    finish();
+    if (cursor != 0) {
+      release(chosen, cursor);
+      cursor = 0;
+    }
+    abandonAttempts();
+    if (delivered != null) {
+      delivered.close();
+      delivered = null;
+    }
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      run.callEnded();
+    }
+  }
+
+  private void abandonAttempts() {
+    for (Attempt attempt : attempts) {
+      attempt.reply.thenAccept(
+          reply -> {
+            Page page = new Page(reply);
+            if (!page.isLast()) {
+              release(attempt.copy, page.cursor());
+            }
+          });
+    }
+    attempts.clear();
+  }
+
+  private void release(int copy, long waiting) {
+    run.federation()
+        .network()
+        .tell(copies.nodes()[copy].name, Service.FRAGMENT, Requests.close(waiting));
+  }
+
+  private long patienceNanos(long now) {
+    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : HEDGE_NANOS;
+    return chosen < 0 ? least : Math.min(least + (now - startNanos) / 4, MOST_PATIENCE_NANOS);
+  }
+
+  private void hedge(long now, long patience) {
+    disturbed();
+    boolean worthIt =
+        chosen < 0
+            || (restarts < MOST_RESTARTS / 2
+                && requireNonNull(delivered).isComplete()
+                && copies.nodes()[chosen].silenceNanos(now) > patience / 2);
+    if (worthIt
+        && Long.bitCount(tried) < copies.nodes().length
+        && (view.takeHedge() || now - wantedNanos > OVERDUE_NANOS)) {
+      askAnother(now);
+    }
+  }
+
+  private Page accept(Attempt winner) {
+    abandonAttempts();
+    Page page = new Page(winner.reply.resultNow());
+    chosen = winner.copy;
+    cursor = page.cursor();
+    if (delivered == null && page.isLast()) {
+      finish();
+      return page;
+    }
+    if (stalled) {
+      // Pages are cut by time too, and another copy repeats what the last one did.
+      run.detoured();
+    }
+    tried = 1L << chosen;
+    passes = 1;
+    if (delivered == null) {
+      delivered = new Delivered(fragment, run.federation().scratch());
+    } else if (winner.opens) {
+      restarts++;
+      if (!delivered.startAfresh()) {
+        throw cutShort("a copy was lost midway, and the gateway had no room to note its rows");
+      }
+    }
+    delivered.admit(page);
+    if (page.isLast()) {
+      if (!delivered.isBorneOut()) {
+        throw cutShort("a copy was lost midway, and the next chose other rows");
+      }
+      close();
+    }
+    return page;
+  }
+
+  private void failed(HindsightException failure) {
+    run.query().deadline().check();
+    disturbed();
+    lastFailure = failure;
+    gettingReady |= failure.code() == ErrorCode.NOT_READY;
+    if (failure.code() == ErrorCode.MEMORY_LIMIT) {
+      throw new CutShort(failure.code(), failure.getMessage());
+    }
+    if (!isAboutTheCopy(failure)) {
+      throw failure;
+    }
+    if (restarts >= MOST_RESTARTS) {
+      throw cutShort(failure.getMessage());
+    }
+  }
+
+  private void disturbed() {
+    stalled = true;
+    run.disturbed();
+  }
+
+  private void failOver(long now) {
+    if (askAnother(now)) {
+      return;
+    }
+    HindsightException failure = requireNonNull(lastFailure);
+    if (failure.code() == ErrorCode.OVERLOADED) {
+      throw failure;
+    }
+    if ((passes++ >= PASSES && !gettingReady)
+        || now - wantedNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+      throw chosen >= 0
+          ? cutShort(failure.getMessage())
+          : new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure.getMessage()));
+    }
+    tried = 0;
+    gettingReady = false;
+    Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
+  }
+
+  private CutShort cutShort(String cause) {
+    return new CutShort(ErrorCode.STORE_UNREACHABLE, unreachable(cause));
+  }
+
+  private String unreachable(String cause) {
+    return "store " + storeName() + " is unreachable: " + cause;
+  }
+
+  private String storeName() {
+    return run.query().catalog().layout().store(shard.store()).name();
+  }
+
+  private boolean askAnother(long now) {
+    int best = copies.best(tried, now);
+    if (best >= 0) {
+      if (copies.standsIn(best, now)) {
+        run.disturbed();
+      }
+      tried |= 1L << best;
+      send(best, true, request, now);
+    }
+    return best >= 0;
+  }
+
+  private void send(int copy, boolean opens, byte[] message, long now) {
+    Replicas.Node node = copies.nodes()[copy];
+    sentNanos = now;
+    node.sent(now);
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    attempts.add(new Attempt(copy, opens, reply));
+    run.federation()
+        .network()
+        .call(node.name, Service.FRAGMENT, message, TIMEOUT_MILLIS)
+        .whenComplete(
+            (bytes, failure) -> {
+              node.answered(
+                  now, failure == null || !isAboutTheCopy(HindsightException.of(failure)));
+              if (timing) {
+                timing = false;
+                view.answered(copies, node, startNanos);
+              }
+              if (failure == null) {
+                reply.complete(bytes);
+              } else {
+                reply.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void waitForAny(long nanos) {
+    CompletableFuture<Boolean> wake = new CompletableFuture<>();
+    for (Attempt attempt : attempts) {
+      attempt.reply.whenComplete((_, _) -> wake.complete(true));
+    }
+    EventExecutor loop = Fiber.currentLoop();
+    if (loop == null) {
+      wake.completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS).join();
+    } else {
+      var timer = loop.schedule(() -> wake.complete(false), nanos, TimeUnit.NANOSECONDS);
+      if (Fiber.await(wake)) {
+        timer.cancel(false);
+      }
+    }
+  }
+
+  /** Whether another copy might do better. */
+  private static boolean isAboutTheCopy(HindsightException failure) {
+    return failure.code() == ErrorCode.OVERLOADED
+        || (failure.code().httpStatus() >= 500 && failure.code() != ErrorCode.DEADLINE);
+  }
+}

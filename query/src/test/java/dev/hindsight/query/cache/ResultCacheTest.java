@@ -1,0 +1,168 @@
+package dev.hindsight.query.cache;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.engine.Deadline;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.run.PreparedPlan;
+import dev.hindsight.query.run.QueryEngine;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResultCacheTest {
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT * { %s :p0 ?a . ?a :p1 ?b }",
+          "SELECT * { ?a :p1 %s ; :p2 ?b OPTIONAL { ?b :p0 ?c } }",
+          "SELECT * { %s :p2 ?a FILTER NOT EXISTS { ?a :p3 ?b } }",
+          "SELECT * { %s (:p0|:p3)+ ?a }",
+          "SELECT (COUNT(*) AS ?n) { %s ?p ?a }",
+          "SELECT * { GRAPH ?g { ?a :p3 %s } }");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aCachedAnswerIsAlwaysTheAnswerAtItsSnapshot(int seed, @TempDir Path folder) {
+    Random random = new Random(seed);
+    try (TestFederation stores = new TestFederation(folder, 1, 2)) {
+      ResultCache cache = cache(stores);
+      for (int step = 0; step < 4000; step++) {
+        if (step % 40 == 0) {
+          int store = step < 2000 ? 0 : random.nextInt(2);
+          stores.insert(
+              store,
+              List.of(
+                  new Quad(
+                      node(random),
+                      Term.iri("urn:x:p" + random.nextInt(4)),
+                      node(random),
+                      stores.catalog().layout().store(store).graph())));
+        }
+        String text =
+            "PREFIX : <urn:x:> "
+                + QUERIES.get(random.nextInt(QUERIES.size())).formatted(node(random));
+        assertEquals(sorted(stores.select(text)), sorted(ask(stores, cache, text)), text);
+      }
+      assertTrue(cache.hits() > 1500, "hits: " + cache.hits());
+    }
+  }
+
+  @Test
+  void answersThatDependOnChanceOrTheClockAreNotKept(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      for (int run = 0; run < 5; run++) {
+        ask(stores, cache, "SELECT (RAND() AS ?x) {}");
+        ask(stores, cache, "SELECT (YEAR(NOW()) AS ?x) {}");
+      }
+      assertEquals(0, cache.hits());
+    }
+  }
+
+  @Test
+  void aResultDoesNotOutliveALedgerThatCountsVersionsAnew(
+      @TempDir Path folder, @TempDir Path other) {
+    String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+    try (TestFederation before = new TestFederation(folder, 1);
+        TestFederation after = new TestFederation(other, 1)) {
+      QueryRunner[] runner = {runner(before)};
+      ResultCache cache = new ResultCache((query, sink) -> runner[0].run(query, sink));
+      insert(before, "old");
+      cache.jumped(before.catalog());
+      ask(before, cache, text);
+      ask(before, cache, text);
+
+      runner[0] = runner(after);
+      cache.jumped(after.catalog());
+      after.listen(cache::changed);
+      insert(after, "new");
+
+      assertEquals(after.select(text), ask(after, cache, text));
+    }
+  }
+
+  @Test
+  void eachMissIsCountedByItsReason(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      for (int run = 0; run < 6; run++) {
+        if (run % 3 == 0) {
+          insert(stores, "o" + run);
+        }
+        ask(stores, cache, "SELECT * { <urn:x:s> <urn:x:p> ?o }");
+      }
+      assertEquals(3, cache.hits());
+      for (String reason : List.of("new", "absent", "written")) {
+        assertEquals(
+            1L,
+            cache.metrics().get("hindsight_result_cache_misses_total{reason=\"" + reason + "\"}"));
+      }
+    }
+  }
+
+  private static void insert(TestFederation stores, String object) {
+    Term graph = stores.catalog().layout().store(0).graph();
+    Term value = Term.iri("urn:x:" + object);
+    stores.insert(0, List.of(new Quad(Term.iri("urn:x:s"), Term.iri("urn:x:p"), value, graph)));
+  }
+
+  private static ResultCache cache(TestFederation stores) {
+    ResultCache cache = new ResultCache(runner(stores));
+    cache.jumped(stores.catalog());
+    stores.listen(cache::changed);
+    return cache;
+  }
+
+  private static QueryRunner runner(TestFederation stores) {
+    QueryEngine engine = stores.engineWithFilters();
+    return (query, sink) -> {
+      Outline outline = Outline.of(query.shape());
+      stores.run(
+          engine,
+          query,
+          new PreparedPlan(outline, Planner.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
+          Double.POSITIVE_INFINITY,
+          sink);
+    };
+  }
+
+  private static List<List<Term>> ask(TestFederation stores, ResultCache cache, String text) {
+    ParsedQuery parsed = Queries.parse(text, null);
+    TestFederation.Rows rows = new TestFederation.Rows();
+    cache.run(
+        new Query(
+            parsed.shape(),
+            parsed.parameters(),
+            parsed.dataset(),
+            stores.catalog(),
+            Query.ALL_STORES,
+            Deadline.afterMillis(60_000),
+            false,
+            true,
+            null),
+        rows);
+    return rows.all;
+  }
+
+  private static Term node(Random random) {
+    return Term.iri("urn:x:n" + random.nextInt(12));
+  }
+
+  private static List<String> sorted(List<List<Term>> rows) {
+    return rows.stream().map(Object::toString).sorted().toList();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.hindsight.query.run;
+
+import static dev.hindsight.query.TestFederation.quad;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Patterns in one shard choose their order during the run, with no history. */
+class ConjunctionTest {
+  private static final int HUB = 6_000;
+  private static final String CHAIN =
+      "?x :madeBy :maker%d . ?r :about ?x . ?r :site ?y . ?y :in :town%d .";
+
+  private static TestFederation federation;
+
+  private record Outcome(List<String> rows, long reads) {}
+
+  /** Product 0 and site 0 are hubs, which share review 0. The others have a few reviews. */
+  @BeforeAll
+  static void load(@TempDir Path folder) {
+    federation = new TestFederation(folder, 1);
+    List<Quad> quads = new ArrayList<>();
+    for (int i = 0; i < 2 * HUB; i++) {
+      int ordinary = 1 + i % HUB / 3;
+      quads.add(quad(0, "review" + i, "about", "product" + (i < HUB ? 0 : ordinary)));
+      quads.add(quad(0, "review" + i, "site", "site" + (i < HUB && i > 0 ? ordinary : 0)));
+    }
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i <= HUB / 3; i++) {
+      quads.add(quad(0, "product" + i, "madeBy", "maker" + i));
+      quads.add(quad(0, "site" + i, "in", "town" + i));
+    }
+    // Each person has 40 of one property and 40 of another; which of them is picky varies.
+    for (int i = 0; i < 40; i++) {
+      for (String person : List.of("ann", "bob")) {
+        quads.add(quad(0, person, "name", person + "Name"));
+        quads.add(quad(0, person, "reads", person + "Book" + i));
+        quads.add(quad(0, person, "hears", person + "Song" + i));
+      }
+      quads.add(quad(0, i == 0 ? "annSong0" : "bobSong" + i, "key", "minor"));
+      quads.add(quad(0, i == 0 ? "bobBook0" : "annBook" + i, "genre", "crime"));
+    }
+    for (int i = 0; i < 1_500; i++) {
+      int from = (int) (60 * Math.pow(random.nextDouble(), 3));
+      quads.add(quad(0, "n" + from, "p" + i % 4, "n" + random.nextInt(i % 8 < 4 ? 20 : 400)));
+      quads.add(quad(0, "other" + i, "key", "minor"));
+      quads.add(quad(0, "other" + i, "genre", "crime"));
+    }
+    federation.insert(0, quads);
+  }
+
+  @AfterAll
+  static void close() {
+    federation.close();
+  }
+
+  @Test
+  void onePlanAvoidsTheHubBehindEitherConstant() {
+    for (String chain : List.of(CHAIN.formatted(0, 7), CHAIN.formatted(7, 0))) {
+      Outcome outcome = run(chain, true);
+      assertEquals(run(chain, false).rows, outcome.rows);
+      assertEquals(3, outcome.rows.size());
+      assertTrue(outcome.reads < 100, chain + " read " + outcome.reads);
+    }
+    assertTrue(
+        Math.max(run(CHAIN.formatted(0, 7), false).reads, run(CHAIN.formatted(7, 0), false).reads)
+            > HUB);
+  }
+
+  @Test
+  void withAHubOnBothSidesItWalksOneOfThemOnce() {
+    Outcome outcome = run(CHAIN.formatted(0, 0), true);
+
+    assertEquals(1, outcome.rows.size());
+    assertTrue(outcome.reads < 1.1 * run(CHAIN.formatted(0, 0), false).reads);
+  }
+
+  @Test
+  void aQueryThatMeetsNoHubReadsNothingMore() {
+    assertEquals(run(CHAIN.formatted(5, 5), false), run(CHAIN.formatted(5, 5), true));
+  }
+
+  @Test
+  void thePropertyThatIsPickyForThisSubjectGoesFirst() {
+    for (String person : List.of("ann", "bob")) {
+      String star = "?p :reads ?b . ?b :genre :crime . ?p :hears ?s . ?s :key :minor";
+      Outcome outcome = run("?p :name :" + person + "Name . " + star, true);
+
+      assertEquals(39, outcome.rows.size());
+      assertTrue(outcome.reads < 600, person + " read " + outcome.reads);
+    }
+  }
+
+  @Test
+  void aShapeThatGainsNothingFromLookingAheadSoonStops() {
+    String star = "?p :name :annName . ?p :reads ?b . ?b :genre ?g";
+    long plain = run(star, 1 << 30).reads;
+
+    assertTrue(run(star, 8).reads > plain);
+    IntStream.range(0, 30).forEach(_ -> run(star, 8));
+    assertEquals(plain, run(star, 8).reads);
+  }
+
+  @Test
+  void aLimitStillStopsTheJoinEarly() {
+    Outcome outcome = run("{ SELECT * { ?r :about ?x . ?other :about ?x } LIMIT 5 }", true);
+
+    assertEquals(5, outcome.rows.size());
+    assertTrue(outcome.reads < 4 * HUB, "read " + outcome.reads);
+  }
+
+  @Test
+  void noChangeOfOrderChangesAnAnswer() {
+    SplittableRandom random = new SplittableRandom(2);
+    List<String> extras =
+        List.of(
+            "",
+            "FILTER(?v1 != ?v2)",
+            "OPTIONAL { ?v1 :p1 ?w . ?w :p2 :n3 }",
+            "FILTER NOT EXISTS { ?v2 :p0 ?w . ?w :p3 ?v0 }",
+            "{ ?v1 :p0 :n1 } UNION { :n2 :p1 ?v1 }",
+            "BIND(?v1 AS ?w)",
+            "VALUES ?v1 { :n0 :n5 :n9 UNDEF }");
+    int changed = 0;
+    for (int i = 0; i < 150; i++) {
+      StringBuilder where = new StringBuilder(":n%d :p0 ?v0 . ".formatted(5 + random.nextInt(50)));
+      for (int next = 1; next < 3; next++) {
+        String ends = random.nextBoolean() ? "?v%1$d :p%3$d ?v%2$d . " : "?v%2$d :p%3$d ?v%1$d . ";
+        where.append(ends.formatted(random.nextInt(next), next, random.nextInt(4)));
+      }
+      where.append(extras.get(i % extras.size()));
+      where.append(" ?v2 :p%d %s".formatted(random.nextInt(4), i % 3 == 0 ? "?v0" : ":n" + i % 30));
+      String group = i % 2 == 0 ? where.toString() : "SELECT DISTINCT ?v0 { " + where + " }";
+
+      Outcome fixed = run(group, false);
+      Outcome restless = run(group, random.nextInt(3));
+
+      assertEquals(fixed.rows, restless.rows, group);
+      changed += restless.reads < fixed.reads ? 1 : 0;
+    }
+    assertTrue(changed > 20, "only " + changed + " runs found a better order");
+  }
+
+  private static Outcome run(String where, boolean adapts) {
+    return run(where, adapts ? new Choices(List.of(), 0).blindRows() : 1 << 30);
+  }
+
+  private static Outcome run(String where, int blindRows) {
+    Query query =
+        federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
+    Outline outline = Outline.of(query.shape());
+    Choices baseline = Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
+    TestFederation.Rows rows = new TestFederation.Rows();
+    RunStats stats =
+        federation.run(
+            new QueryEngine(federation, Endpoints.NONE),
+            query,
+            new PreparedPlan(outline, new Choices(baseline.blocks(), 0, blindRows)),
+            Double.POSITIVE_INFINITY,
+            rows);
+    return new Outcome(
+        rows.all.stream().map(Object::toString).sorted().toList(),
+        stats.work().probes() + stats.work().entries());
+  }
+}

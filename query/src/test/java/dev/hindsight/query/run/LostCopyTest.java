@@ -1,0 +1,185 @@
+package dev.hindsight.query.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Planner;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loses the copy that a result streams from. The other holds the same rows in another order. */
+class LostCopyTest implements Network {
+  private static final Term GRAPH = Term.iri("urn:store:s0");
+
+  @TempDir Path folder;
+  private TestFederation first;
+  private TestFederation second;
+  private String reading = "";
+
+  @BeforeEach
+  void open() {
+    first = new TestFederation(folder.resolve("a"), 1);
+    second = new TestFederation(folder.resolve("b"), 1);
+  }
+
+  @AfterEach
+  void close() {
+    first.close();
+    second.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyRowComesOnceThoughCopiesDieOrPauseInTurn(boolean pause) {
+    insert(3000);
+    for (String text :
+        List.of(
+            "SELECT * { ?s ?p ?o }", "SELECT ?o { ?s ?p ?o }", "SELECT DISTINCT ?o { ?s ?p ?o }")) {
+      assertEquals(counts(first.select(text)), counts(select(text, 64, pause, 5, 200, 1500)), text);
+    }
+  }
+
+  @Test
+  void theNotesOfALongResultGoToDisk() {
+    insert(100_000);
+    String text = "SELECT * { ?s ?p ?o }";
+    assertEquals(counts(first.select(text)), counts(select(text, 8192, false, 80_000)));
+  }
+
+  @Test
+  void aLimitStillGetsRowsThatDiffer() {
+    insert(3000);
+    List<List<Term>> rows = select("SELECT * { ?s ?p ?o } LIMIT 2000", 64, false, 900, 1500);
+    assertEquals(2000, rows.size());
+    assertEquals(2000, counts(rows).size());
+    String sorted = "SELECT ?o { ?s ?p ?o } ORDER BY ?o LIMIT 2000";
+    assertEquals(first.select(sorted), select(sorted, 64, false, 900));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"}", "} OFFSET 1 LIMIT 2000", "FILTER(RAND() < 2) } LIMIT 2000"})
+  void copiesThatDisagreeAreNeverMixed(String ending) {
+    first.insert(0, quads(0, 3000));
+    second.insert(0, quads(3000, 6000));
+    var failure =
+        assertThrows(
+            HindsightException.class,
+            () -> select("SELECT * { ?s ?p ?o " + ending, 64, false, 900));
+    assertEquals(ErrorCode.STORE_UNREACHABLE, failure.code());
+  }
+
+  private void insert(int count) {
+    first.insert(0, quads(0, count / 2));
+    first.insert(0, quads(count / 2, count));
+    second.insert(0, quads(count / 2, count).reversed());
+    second.insert(0, quads(0, count / 2).reversed());
+  }
+
+  private static List<Quad> quads(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            i -> new Quad(Term.iri("urn:s" + i), Term.iri("urn:p"), Term.integer(i % 700), GRAPH))
+        .toList();
+  }
+
+  private static Map<List<Term>, Long> counts(List<List<Term>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
+  /** Streams a result that cannot start again, and swaps the copies at some numbers of rows. */
+  private List<List<Term>> select(String text, int pageRows, boolean pause, Integer... losses) {
+    Deque<Integer> due = new ArrayDeque<>(List.of(losses));
+    TestFederation.Rows rows = new TestFederation.Rows();
+    ResultSink sink =
+        new ResultSink() {
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {
+            rows.rows(columns, count, terms);
+            if (!due.isEmpty() && rows.all.size() >= due.getFirst()) {
+              due.remove();
+              reviveAll();
+              Consumer<String> fault = pause ? copy(reading)::pause : copy(reading)::kill;
+              fault.accept(reading);
+            }
+          }
+
+          @Override
+          public boolean reset() {
+            return false;
+          }
+        };
+    reviveAll();
+    Query query = first.query(Queries.parse(text, null));
+    Outline outline = Outline.of(query.shape());
+    first.run(
+        new QueryEngine(
+            this,
+            Endpoints.NONE,
+            new QueryEngine.Limits(pageRows, pageRows, 1L << 30, 1L << 31, Long.MAX_VALUE),
+            folder),
+        query,
+        new PreparedPlan(outline, Planner.choose(outline, first.catalog(), 0, Estimates.CATALOG)),
+        Double.POSITIVE_INFINITY,
+        sink);
+    return rows.all;
+  }
+
+  private void reviveAll() {
+    first.revive("s0-a");
+    second.revive("s0-b");
+  }
+
+  private TestFederation copy(String node) {
+    return node.equals("s0-a") ? first : second;
+  }
+
+  @Override
+  public String self() {
+    return "gateway";
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String node, Service service, byte[] request, long timeoutMillis) {
+    return copy(node)
+        .call(node, service, request, timeoutMillis)
+        .thenApplyAsync(
+            reply -> {
+              reading = node;
+              return reply;
+            },
+            first.loops());
+  }
+
+  @Override
+  public void tell(String node, Service service, byte[] request) {
+    copy(node).tell(node, service, request);
+  }
+}

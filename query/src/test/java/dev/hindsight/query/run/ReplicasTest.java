@@ -1,0 +1,62 @@
+package dev.hindsight.query.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.wire.NettyNetwork;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReplicasTest {
+  private static final long MILLI = 1_000_000;
+
+  private final Replicas.Node node = new Replicas.Node("a");
+  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1);
+  private final long start = System.nanoTime();
+
+  @Test
+  void aShardIsCongestedWhileItsRepliesAreAllLateAndThenNoLonger() {
+    copies.asked(start);
+    copies.asked(start);
+    assertFalse(copies.isCongested(start + 50 * MILLI));
+
+    copies.answered(true, start + 80 * MILLI);
+    assertTrue(copies.isCongested(start + 150 * MILLI));
+
+    copies.answered(false, start + 200 * MILLI);
+    assertFalse(copies.isCongested(start + 700 * MILLI));
+  }
+
+  @Test
+  void ofManyCopiesTheNearestComeFirstAndTheVotersAreKept() {
+    List<String> byDistance = List.of("cell", "zone", "far", "farther", "voter");
+    Layout layout = Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter"))));
+    for (String follower : byDistance.subList(0, 4).reversed()) {
+      layout = layout.with(new LayoutChange.AddFollower(0, follower));
+    }
+    try (NettyNetwork network = new NettyNetwork("test", "gateway", 1, null)) {
+      network.measureBy(byDistance::indexOf);
+
+      Replicas.Node[] used = new Replicas(network).view().copies(layout, layout.shard(0)).nodes();
+
+      assertEquals(
+          List.of("cell", "zone", "far", "voter"), Stream.of(used).map(copy -> copy.name).toList());
+    }
+  }
+
+  @Test
+  void aQueueOfItsOwnMakingDoesNotKeepAShardCongested() {
+    copies.asked(start);
+    assertTrue(copies.isCongested(start + 150 * MILLI));
+    copies.answered(false, start + 200 * MILLI);
+
+    for (long at = 200; at < 12_000; at += 100) {
+      copies.prolongCongestion(start + at * MILLI);
+    }
+    assertFalse(copies.isCongested(start + 12_000 * MILLI));
+  }
+}
