@@ -43,6 +43,9 @@ final class Base {
   /** A store that is added later lies in a layer of its own, so a failure is first tried again. */
   private static final int EXTRACT_ATTEMPTS = 3;
 
+  /** The stores' files and their merged form lie side by side for a while. */
+  private static final int DISK_PER_COPY_BYTE = 3;
+
   /** One store's files, which hold it as of a position. */
   private record Extracted(int store, Position position, List<Path> files) {}
 
@@ -76,6 +79,7 @@ final class Base {
 
   /** Takes it from another holder if one has it or will, and else from the replicas. */
   void build(PeerCopies peers, List<String> holders, long expectedBytes) throws IOException {
+    requireDisk(copy.folder, expectedBytes);
     Path data = copy.folder.resolve(DATA);
     Position borrowed = peers.borrow(copy.scope, holders, expectedBytes, data, copy::checkOpen);
     if (borrowed == null) {
@@ -86,6 +90,16 @@ final class Base {
     room.makeFor(copy, bytesOf(Folders.list(data)));
     copy.open(ShardStore.openResident(data));
     resumeFrom(borrowed);
+  }
+
+  /** A replica may share the disk, and would refuse writes if a copy filled it. */
+  static void requireDisk(Path folder, long copyBytes) throws IOException {
+    long free = Files.getFileStore(folder).getUsableSpace();
+    if (free / DISK_PER_COPY_BYTE < copyBytes) {
+      throw new IOException(
+          "building takes up to %,d MiB of disk, and %,d MiB are free"
+              .formatted((copyBytes >> 20) * DISK_PER_COPY_BYTE, free >> 20));
+    }
   }
 
   /** Takes it from the folder that an earlier process left. */

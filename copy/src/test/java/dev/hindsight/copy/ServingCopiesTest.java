@@ -1,6 +1,8 @@
 package dev.hindsight.copy;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
@@ -11,6 +13,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -249,5 +252,13 @@ class ServingCopiesTest {
         assertEquals(held(predicate, covered), shown);
       }
     }
+  }
+
+  @Test
+  void noCopyIsBuiltThatCouldFillTheDisk(@TempDir Path disk) throws IOException {
+    Base.requireDisk(disk, 1 << 20);
+    long half = Files.getFileStore(disk).getUsableSpace() / 2;
+    IOException refusal = assertThrows(IOException.class, () -> Base.requireDisk(disk, half));
+    assertTrue(refusal.getMessage().contains("MiB are free"), refusal.getMessage());
   }
 }
