@@ -215,7 +215,7 @@ We looked for a sign that tells a client who retries at once from a pool that ha
 So only the rate of refusals is limited now, above what five times the peak needs, and a flooded lane holds fewer requests.
 
 With 8 threads, on seed 23, nothing collapsed, but refusals took 116 and 94 ms at p99. To tell the gateway's share from the driver's, a second run had
-a small client of high priority beside the driver. It saw 27 and 28 ms where the driver saw 42 and 83 ([operations](../docs/operations.md#under-overload)).
+a small client of high priority beside the driver. It saw 27 and 28 ms where the driver saw 42 and 83 ([the runs](earlier-runs.md#under-overload)).
 So most of the tail at five times the peak is the driver's own wait, for a core or for one of its connections. The only run that met the target at twice the peak differed in three ways: its cluster had been warm for minutes, its driver
 had 10 threads, and its lanes narrowed from 30 ms. They now narrow from 150 ms, or 40 in a flood, for fuller packets and fewer refusals when cold.
 That choice was not measured by itself. Clients that retry at once are served worse than under the fixed hold: 78% of the peak against 113%, and 61% on three cores.

@@ -1,6 +1,6 @@
 # The predictor
 
-Today's figures are in [the manual](../docs/learning.md#measured). Those under "First results" and in the first table of "A bulk load" are in the first
+Later figures are in [earlier runs](earlier-runs.md#learning). Those under "First results" and in the first table of "A bulk load" are in the first
 work weights, which are about half of today's. They come from a 32-core virtual machine that other jobs held at a load of 35 to 130. So they are
 mostly of *work* (counted, in µs) and of CPU time; throughput there moves by half from one minute to the
 next. Hostile has 1 million edges, the stand-in 2 million, and biomed 2.9 million, each on 3 nodes. Seed 1
@@ -111,7 +111,7 @@ On six shared cores the p99 target was missed for a long time, and I blamed the 
 The cost itself was the thing to mend. With 27 of a subject's 30 triples deleted and not yet merged, a probe took 10 µs, against 0.3 before the delete: each
 deleted row was looked up twice in the newer segment, whose own rows were then read as well. All segments have one order, so a cursor now walks the delete beside the
 rows that it hides, and the probe takes 3 to 4.5 µs. My first version kept comparing with that cursor's last row after its end, and the model test caught it: the predicate had moved on.
-Two runs since refused nothing after the delete, one of them at the cluster's whole peak, where the load before it did cause refusals. The runs on 32 cores are in [the manual](../docs/learning.md#measured).
+Two runs since refused nothing after the delete, one of them at the cluster's whole peak, where the load before it did cause refusals. The runs on 32 cores are in [earlier runs](earlier-runs.md#learning).
 
 ## Calibration, and where the gain went
 
