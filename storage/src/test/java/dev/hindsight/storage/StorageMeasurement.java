@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
 import java.util.zip.GZIPInputStream;
 
 /**
- * Prints the figures of docs/storage-format.md. The arguments are an empty scratch folder, and
+ * Prints the figures of journal/storage-layout.md. The arguments are an empty scratch folder, and
  * either a number of edges to generate or files of simple gzipped N-Triples, which all go into one
  * shard.
  */

@@ -28,7 +28,8 @@ final class InitCommand implements Callable<Integer> {
       names = "--hosts",
       required = true,
       paramLabel = "FILE",
-      description = "One node a line: HOST[:PORT] [ZONE]. A shard's copies go to different zones.")
+      description =
+          "One node a line: HOST[:PORT] [ZONE]. A shard's replicas go to different zones.")
   Path hosts = Path.of("");
 
   @Option(names = "--out", required = true, paramLabel = "D", description = "The folder to write.")

@@ -185,7 +185,7 @@ final class NodeCommands {
     }
   }
 
-  @Command(name = "drain", description = "Move every copy that a node holds to other nodes.")
+  @Command(name = "drain", description = "Move every replica that a node holds to other nodes.")
   static final class Drain extends ChangeCommand {
     @Parameters(paramLabel = "NAME")
     String name = "";

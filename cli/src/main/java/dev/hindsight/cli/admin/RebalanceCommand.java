@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "rebalance",
-    description = "Watch the traffic, then give busy shards read-only copies on idle nodes.")
+    description = "Watch the traffic, then give busy shards read-only replicas on idle nodes.")
 final class RebalanceCommand extends ChangeCommand {
   @Option(names = "--watch", paramLabel = "10s", description = "How long to measure.")
   Duration watch = Duration.ofSeconds(10);

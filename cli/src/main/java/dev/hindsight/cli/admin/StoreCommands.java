@@ -46,7 +46,7 @@ final class StoreCommands {
         names = "--on",
         split = ",",
         paramLabel = "NODE",
-        description = "Nodes that take the copies in turn. Default, locally: new processes.")
+        description = "Nodes that take the replicas in turn. Default, locally: new processes.")
     List<String> on = List.of();
 
     @Override
@@ -98,14 +98,16 @@ final class StoreCommands {
     }
   }
 
-  @Command(name = "add-replica", description = "Give a store's shards one more copy.")
+  @Command(name = "add-replica", description = "Give a store's shards one more replica.")
   static final class AddReplica extends ChangeCommand {
     @Mixin ShardOptions target = new ShardOptions();
 
     @Option(names = "--on", paramLabel = "NODE", description = "Default, locally: a new process.")
     @Nullable String on;
 
-    @Option(names = "--read-only", description = "A copy that serves reads and holds up no write.")
+    @Option(
+        names = "--read-only",
+        description = "A replica that serves reads and holds up no write.")
     boolean readOnly;
 
     @Override
@@ -121,7 +123,7 @@ final class StoreCommands {
 
   @Command(
       name = "drop-replica",
-      description = "Take a node's copies of a store away. Fewer voters survive fewer failures.")
+      description = "Take a node's replicas of a store away. Fewer voters survive fewer failures.")
   static final class DropReplica extends ChangeCommand {
     @Mixin ShardOptions target = new ShardOptions();
 
@@ -158,7 +160,9 @@ final class StoreCommands {
     }
   }
 
-  @Command(name = "add-mirror", description = "Have OTHER's nodes keep a read-only copy of STORE.")
+  @Command(
+      name = "add-mirror",
+      description = "Have OTHER's nodes keep read-only replicas of STORE.")
   static final class AddMirror extends ChangeCommand {
     @Parameters(paramLabel = "STORE=OTHER")
     String pair = "";

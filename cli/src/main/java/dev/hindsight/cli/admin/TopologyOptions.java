@@ -39,7 +39,10 @@ final class TopologyOptions {
       description = "Gives one store another number of shards. Repeatable.")
   Map<String, Integer> shardsByStore = new HashMap<>();
 
-  @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard. Default: 3.")
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas of each shard. Default: 3.")
   int replicas = 3;
 
   @Option(
@@ -70,7 +73,7 @@ final class TopologyOptions {
   @Option(
       names = "--mirror",
       paramLabel = "STORE=OTHER",
-      description = "Has OTHER's nodes keep a read-only copy of STORE. Repeatable.")
+      description = "Has OTHER's nodes keep read-only replicas of STORE. Repeatable.")
   List<String> mirrors = List.of();
 
   Topology topology() {
