@@ -116,6 +116,10 @@ class CommandLineTest {
     failsWith("no cluster in", "cluster", "status", "--dir", folder);
     failsWith("already running", "cluster", "start", "node-1", "--dir", cluster.local().folder());
     failsWith("no store b", "cluster", "up", "--dir", folder, "--stores", "a", "--mirror", "a=b");
+    failsWith("names 'b'", "cluster", "up", "--dir", folder, "--stores", "a", "--no-copy", "b");
+    failsWith(
+        "names 'typo'", "cluster", "up", "--dir", cluster.local().folder(), "--no-copy", "typo");
+    failsWith("nothing at /copies/9", "copies", url, "9");
     failsWith("Unknown option", "cluster", "up", "--dir", folder, "--shard", "2");
   }
 
