@@ -56,7 +56,7 @@ public final class Placement {
    * With this many, so have replicas and planners, on up to one machine in five. The gateways'
    * memory then all goes to serving copies. See journal/layouts.md.
    */
-  private static final int LEAST_FOR_STORE_MACHINES = 40;
+  private static final int LEAST_FOR_STORE_MACHINES = 100;
 
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;

@@ -23,7 +23,6 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,15 +50,11 @@ public final class Call implements AutoCloseable {
   private final Object client;
   private @Nullable Catalog catalog;
   private @Nullable Deadline deadline;
-  private Lane.@Nullable Ticket ticket;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-  private final List<Lane.Ticket> kept = new ArrayList<>(0);
-  private long timeoutMillis;
-  private boolean light;
+  private final LanePosition position;
   private boolean heavy;
   private volatile String text = "";
   private volatile String shape = "";
-  private volatile boolean waiting;
 
   /** Refuses a caller with no valid token. */
   public Call(Backend backend, Exchange exchange) {
@@ -70,6 +65,7 @@ public final class Call implements AutoCloseable {
         caller.isAnonymous() || caller.isRoot()
             ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
             : caller.identity();
+    position = new LanePosition(backend.admission(), exchange, client);
   }
 
   public Backend backend() {
@@ -110,72 +106,29 @@ public final class Call implements AutoCloseable {
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
-    // A write queues with the queries first, so that a surge sheds the same share of both.
-    boolean write = kind == Admission.Kind.WRITE;
-    timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
-    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), 0);
-    light = kind == Admission.Kind.LIGHT;
-    deadline = exchange.limitTo(timeoutMillis);
-    text = description;
-    backend.running().add(this);
-    awaitTurn(ticket);
-    if (write) {
-      moveTo(lane(kind));
-    }
-    Fiber.queueUp();
+    long timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
+    position.enter(
+        kind,
+        timeoutMillis,
+        () -> {
+          deadline = exchange.limitTo(timeoutMillis);
+          text = description;
+          backend.running().add(this);
+        });
   }
 
-  private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
-    try {
-      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos());
-    } catch (HindsightException refusal) {
-      throw heldBack(refusal, lane);
-    }
-  }
-
-  /**
-   * Refuses a query now if it is sure to be refused, which spares a surge's requests from being
-   * decoded.
-   */
+  /** See {@link LanePosition#screen}. */
   public void screen() {
-    Lane lane = lane(Admission.Kind.LIGHT);
-    try {
-      lane.screen(client);
-    } catch (HindsightException refusal) {
-      throw heldBack(refusal, lane);
-    }
+    position.screen();
   }
 
-  private HindsightException heldBack(HindsightException refusal, Lane lane) {
-    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long holdNanos = lane.spaceRefusal();
-      if (holdNanos > 0) {
-        Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
-      }
-    }
-    return refusal;
+  /** See {@link LanePosition#moveTo}. */
+  public boolean moveTo(Lane lane) {
+    return position.moveTo(lane);
   }
 
   public long timeoutNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-  }
-
-  private long ageNanos() {
-    return System.nanoTime() - exchange.arrivalNanos();
-  }
-
-  /**
-   * To a loop that is behind, every store seems late, and moving would only let more queries in.
-   */
-  private boolean awaitStore(String store) {
-    return light
-        && ageNanos() < Lane.MOST_WAIT_NANOS
-        && !requireNonNull(ticket).isHeldUp()
-        && moveTo(backend.admission().congested(store, exchange.loop()));
-  }
-
-  private Lane lane(Admission.Kind kind) {
-    return backend.admission().lane(kind, exchange.loop());
+    return position.timeoutNanos();
   }
 
   public Deadline deadline() {
@@ -191,11 +144,7 @@ public final class Call implements AutoCloseable {
       return false;
     }
     heavy = true;
-    // In this order, or it would wait for a long fiber's turn in a light query's place.
-    boolean waited = moveTo(lane(Admission.Kind.HEAVY));
-    exchange.response().whenStalled(requireNonNull(ticket)::standAside);
-    Fiber.becomeLong();
-    return waited;
+    return position.becomeHeavy();
   }
 
   /**
@@ -209,39 +158,6 @@ public final class Call implements AutoCloseable {
     }
     renewCatalog();
     return query(parsed, dataset, null);
-  }
-
-  /**
-   * Takes a place in another lane, and says whether it had to wait. A request that is too old to be
-   * refused keeps its place in a lane that sheds, so that newer ones are refused in its stead.
-   * Keeping any other could deadlock.
-   */
-  public boolean moveTo(Lane lane) {
-    light = false;
-    Lane.Ticket last = requireNonNull(ticket);
-    long ageNanos = ageNanos();
-    if (ageNanos > Lane.MOST_WAIT_NANOS && last.sheds()) {
-      kept.add(last);
-    } else {
-      last.moveOn();
-    }
-    ticket = ticketFor(lane, ageNanos);
-    boolean waited = awaitTurn(ticket);
-    if (waited) {
-      Fiber.queueUp();
-    }
-    return waited;
-  }
-
-  private boolean awaitTurn(Lane.Ticket place) {
-    if (place.admitted().isDone()) {
-      return false;
-    }
-    waiting = true;
-    // A refusal must not wait behind the work that caused it.
-    Fiber.promptly(() -> exchange.await(place.admitted()));
-    waiting = false;
-    return true;
   }
 
   /** Runs a parser here if its text is short, and otherwise on another thread. */
@@ -281,7 +197,7 @@ public final class Call implements AutoCloseable {
         parameters().chooses("copies", "on", "off") || transaction != null
             ? ServingCopy.NONE
             : backend.copy(),
-        this::awaitStore);
+        position::awaitStore);
   }
 
   /** The dataset that two parameters name, or null if neither is given. */
@@ -324,9 +240,9 @@ public final class Call implements AutoCloseable {
         "id",
         id(),
         "seconds",
-        TimeUnit.NANOSECONDS.toMillis(ageNanos()) / 1000.0,
+        TimeUnit.NANOSECONDS.toMillis(position.ageNanos()) / 1000.0,
         "state",
-        waiting ? "waiting" : "running",
+        position.isWaiting() ? "waiting" : "running",
         "caller",
         caller.name(),
         "client",
@@ -342,9 +258,6 @@ public final class Call implements AutoCloseable {
     if (deadline != null) {
       backend.running().remove(this);
     }
-    if (ticket != null) {
-      ticket.leave();
-    }
-    kept.forEach(Lane.Ticket::moveOn);
+    position.leave();
   }
 }

@@ -1,0 +1,153 @@
+package dev.hindsight.gateway.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Where one call stands in the gateway's lanes, from its arrival to its end. */
+final class LanePosition {
+  private final Admission admission;
+  private final Exchange exchange;
+  private final Object client;
+  private final List<Lane.Ticket> kept = new ArrayList<>(0);
+  private Lane.@Nullable Ticket ticket;
+  private long timeoutMillis;
+  private boolean light;
+  private volatile boolean waiting;
+
+  LanePosition(Admission admission, Exchange exchange, Object client) {
+    this.admission = admission;
+    this.exchange = exchange;
+    this.client = client;
+  }
+
+  /** Takes a place or is refused, runs {@code placed}, and waits its turn. */
+  void enter(Admission.Kind kind, long millis, Runnable placed) {
+    // A write queues with the queries first, so that a surge sheds the same share of both.
+    boolean write = kind == Admission.Kind.WRITE;
+    timeoutMillis = millis;
+    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), 0);
+    light = kind == Admission.Kind.LIGHT;
+    placed.run();
+    awaitTurn(ticket);
+    if (write) {
+      moveTo(lane(kind));
+    }
+    Fiber.queueUp();
+  }
+
+  /** Moves to the lane of heavy queries, and says whether it had to wait. */
+  boolean becomeHeavy() {
+    // In this order, or it would wait for a long fiber's turn in a light query's place.
+    boolean waited = moveTo(lane(Admission.Kind.HEAVY));
+    exchange.response().whenStalled(requireNonNull(ticket)::standAside);
+    Fiber.becomeLong();
+    return waited;
+  }
+
+  private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
+    try {
+      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos());
+    } catch (HindsightException refusal) {
+      throw heldBack(refusal, lane);
+    }
+  }
+
+  /**
+   * Refuses a query now if it is sure to be refused, which spares a surge's requests from being
+   * decoded.
+   */
+  void screen() {
+    Lane lane = lane(Admission.Kind.LIGHT);
+    try {
+      lane.screen(client);
+    } catch (HindsightException refusal) {
+      throw heldBack(refusal, lane);
+    }
+  }
+
+  private HindsightException heldBack(HindsightException refusal, Lane lane) {
+    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
+      long holdNanos = lane.spaceRefusal();
+      if (holdNanos > 0) {
+        Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
+      }
+    }
+    return refusal;
+  }
+
+  long timeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - exchange.arrivalNanos();
+  }
+
+  /**
+   * To a loop that is behind, every store seems late, and moving would only let more queries in.
+   */
+  boolean awaitStore(String store) {
+    return light
+        && ageNanos() < Lane.MOST_WAIT_NANOS
+        && !requireNonNull(ticket).isHeldUp()
+        && moveTo(admission.congested(store, exchange.loop()));
+  }
+
+  private Lane lane(Admission.Kind kind) {
+    return admission.lane(kind, exchange.loop());
+  }
+
+  /**
+   * Takes a place in another lane, and says whether it had to wait. A request that is too old to be
+   * refused keeps its place in a lane that sheds, so that newer ones are refused in its stead.
+   * Keeping any other could deadlock.
+   */
+  boolean moveTo(Lane lane) {
+    light = false;
+    Lane.Ticket last = requireNonNull(ticket);
+    long ageNanos = ageNanos();
+    if (ageNanos > Lane.MOST_WAIT_NANOS && last.sheds()) {
+      kept.add(last);
+    } else {
+      last.moveOn();
+    }
+    ticket = ticketFor(lane, ageNanos);
+    boolean waited = awaitTurn(ticket);
+    if (waited) {
+      Fiber.queueUp();
+    }
+    return waited;
+  }
+
+  private boolean awaitTurn(Lane.Ticket place) {
+    if (place.admitted().isDone()) {
+      return false;
+    }
+    waiting = true;
+    // A refusal must not wait behind the work that caused it.
+    Fiber.promptly(() -> exchange.await(place.admitted()));
+    waiting = false;
+    return true;
+  }
+
+  /** Any thread may ask. */
+  boolean isWaiting() {
+    return waiting;
+  }
+
+  void leave() {
+    if (ticket != null) {
+      ticket.leave();
+    }
+    kept.forEach(Lane.Ticket::moveOn);
+  }
+}
