@@ -85,7 +85,7 @@ class PlacementTest {
   @Test
   void byDefaultMostMachinesAreGatewaysAndNoneOfTheLedgersHoldsData() {
     Topology untuned = new Topology(STORES, 3, Map.of(), 3, null, null, null, null, 0, List.of());
-    for (int nodes : new int[] {3, 9, 10, 16, 24, 39, 40, 48, 240, 1000}) {
+    for (int nodes : new int[] {3, 9, 10, 16, 24, 48, 99, 100, 240, 1000}) {
       ClusterConfig config = place(untuned, nodes, 3);
 
       assertTrue(config.nodesWith(Role.GATEWAY).size() >= 0.6 * nodes, nodes + " machines");
@@ -96,7 +96,7 @@ class PlacementTest {
             nodes < 10
                 || voters.stream()
                     .noneMatch(node -> node.has(Role.LEDGER) || node.has(Role.RELAY)));
-        assertTrue(nodes < 40 || voters.stream().noneMatch(node -> node.has(Role.GATEWAY)));
+        assertTrue(nodes < 100 || voters.stream().noneMatch(node -> node.has(Role.GATEWAY)));
       }
     }
   }

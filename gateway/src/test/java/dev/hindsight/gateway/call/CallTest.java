@@ -56,10 +56,13 @@ class CallTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {LedgerClient.class},
                 (_, method, _) ->
-                    method.getName().equals("snapshot")
-                        ? CompletableFuture.completedFuture(
-                            Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()))
-                        : null);
+                    switch (method.getName()) {
+                      case "snapshot" ->
+                          CompletableFuture.completedFuture(
+                              Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()));
+                      case "isRelayed" -> false;
+                      default -> null;
+                    });
     QueryRunner runner =
         (_, _) -> {
           throw new AssertionError("no query is run");
