@@ -18,16 +18,18 @@ settings also looked at seed 7.
 | `hubs`, 89dfa10* | 4.66 (228) | 4.86 (214) | 3.96 (177) | |
 | `hubs`, 89dfa10*, all in one store | 7.66 (135) | 5.58 (116) | 6.05 (137) | |
 | `hubs`, e4589e4, with a copy** | 1.21 (2) | 1.07 (0) | 1.12 (0) | |
+| `hubs`, with the later re-plan (below), `copies=off` | 1.39 (20) | 1.50 (8) | 1.34 (10) | |
 | `hubs`, e4589e4, `copies=off` | 1.56 (13) | 1.67 (5) | 1.57 (11) | |
 | `hubs`, 6215335, `copies=off` | 1.76 (31) | 1.47 (6) | 1.31 (16) | |
 | `hostile`, 89dfa10* | 8.43 (91) | 1.72 (1) | 1.44 (0) | 1.82 (1) |
 | `hostile`, 89dfa10*, all in one store | 2.76 (57) | 1.32 (12) | 1.22 (10) | 1.16 (9) |
 | `hostile`, 8815b34, with a copy** | 3.43 (46) | 1.02 (0) | 1.01 (0) | 1.03 (0) |
+| `hostile`, with the later re-plan, `copies=off` | 4.20 (12) | 1.94 (2) | 1.56 (1) | 1.88 (1) |
 | `hostile`, e4589e4, `copies=off` | 4.35 (10) | 2.16 (2) | 1.60 (1) | 1.89 (1) |
 | `hostile`, 6215335, `copies=off` | 8.24 (99) | 1.72 (4) | 1.52 (1) | 2.04 (4) |
 
 \* Flattered: its `explain` left out the attempts that a re-plan threw away. \*\* The first few hundred queries ran on the stores, before the copy was built.
-Each row is one run. Between the two `copies=off` commits came hope (below): first queries gained, and later ones lost, by about as much as learning may vary between runs. Which it was is not known.
+Each row is one run. Between 6215335 and e4589e4 came hope (below): first queries gained, and later ones lost, by about as much as learning may vary between runs. Which it was is not known.
 
 On a copy, a `hubs` query took 1.19 times the CPU of a stand-in query and a `hostile` one 1.00 times (0.86, 0.72 and 0.72 ms). The three ran at once on the same four cores of a busy machine, so only the ratios
 mean anything. Goodput was not measured.
@@ -89,6 +91,8 @@ Racing on doubling budgets would read part of every hub, in every store. The rep
 
 The `hostile` samples differ in size, from 500 to 1,500 queries.
 
+- With races, the old re-plan does harm: it restarts a run that has just proved its hub the smaller. On `hubs` with learning, three passes of 4,000 queries gave 1.88, 1.78 and 1.70 with
+  its floor at 2 ms, and 1.55, 1.54 and 1.54 at 40 ms, which was kept. Without the class for heavy constants as well they gave 1.56, 1.62 and 1.75, so that stays.
 - The first detours asked the same lists by another join method. A hub belongs to a pattern and the ends that are sent, so that is what is avoided.
 - Entries are not the cost. Without key filters a detour sends each key to twelve stores, and can read half as much for more work. That made the baseline dearer, which would have
   flattered learning. So a detour's account is kept under the baseline too, though that is a kind of history.

@@ -38,6 +38,9 @@ final class Execution {
   /** On a copy a join finds its own order, so a run that is merely heavy would gain nothing. */
   private static final double LEAST_ON_COPY_MICROS = 100_000;
 
+  /** Likewise across stores for a plan with detours, unless a proven plan waits in reserve. */
+  private static final double LEAST_RACING_MICROS = 40_000;
+
   private final QueryEngine engine;
   private final Selector selector;
   private final Recorder recorder;
@@ -83,11 +86,11 @@ final class Execution {
   /** The last attempt, with the work of all. */
   RunStats run(ResultSink sink) {
     long start = System.nanoTime();
-    double least = ShapeClass.isOnCopy(cell.shapeClass()) ? LEAST_ON_COPY_MICROS : 0;
+
     budget =
         selection.pinned()
             ? Double.POSITIVE_INFINITY
-            : Math.max(least, selection.forecast().budget());
+            : Math.max(leastBudget(), selection.forecast().budget());
     Work spent = Work.NONE;
     while (true) {
       RunStats run = attempt(sink);
@@ -101,6 +104,13 @@ final class Execution {
       plan = selector.prepare(cell, requireNonNull(next));
       source = PlanSource.REPLANNED;
     }
+  }
+
+  private double leastBudget() {
+    if (ShapeClass.isOnCopy(cell.shapeClass())) {
+      return LEAST_ON_COPY_MICROS;
+    }
+    return plan.detours() != null && selection.reserve() == null ? LEAST_RACING_MICROS : 0;
   }
 
   /** Returns a higher budget to go on with, or 0 to start again with a better plan. */
