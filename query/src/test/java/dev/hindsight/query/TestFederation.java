@@ -3,8 +3,11 @@ package dev.hindsight.query;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
@@ -149,6 +152,21 @@ public final class TestFederation implements Network, AutoCloseable {
         catalog.version(),
         Change.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
     listeners.forEach(listener -> listener.accept(record, catalog));
+  }
+
+  /** Makes the catalog count so many more triples of a known predicate, all of new terms. */
+  public void overcount(int store, Term predicate, long triples) {
+    Degrees unique = new Degrees(triples, (double) triples, Map.of());
+    catalog =
+        catalog.apply(
+            CommitRecord.builder()
+                .load(
+                    store,
+                    predicate,
+                    Namespaces.NONE,
+                    Namespaces.NONE,
+                    new Counts(triples, unique, unique))
+                .build(new WriteId(catalog.version(), 0, 0)));
   }
 
   /** A serving copy that has all rows, but claims to cover only so much. */

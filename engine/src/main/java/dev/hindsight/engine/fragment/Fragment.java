@@ -13,6 +13,8 @@ import java.util.Arrays;
  * @param items for each counter of its stages, the query's item that it counts
  * @param parameters the parameters that it reads, which are all that are sent
  * @param distinct whether repeated solutions may be left out
+ * @param expectedBytes the memory that it is known to need, or 0. A replica with less refuses it
+ *     before reading anything.
  */
 public record Fragment(
     Plan plan,
@@ -21,8 +23,20 @@ public record Fragment(
     int[] parameters,
     int[] keys,
     int[] outputs,
-    boolean distinct) {
+    boolean distinct,
+    long expectedBytes) {
   static final int MAX_NUMBER = 1 << 20;
+
+  public Fragment(
+      Plan plan,
+      int slots,
+      int[] items,
+      int[] parameters,
+      int[] keys,
+      int[] outputs,
+      boolean distinct) {
+    this(plan, slots, items, parameters, keys, outputs, distinct, 0);
+  }
 
   /**
    * The fragment as requests carry it: a 128-bit hash, by which replicas cache it, then its form.
@@ -30,6 +44,9 @@ public record Fragment(
   public byte[] toBytes() {
     Encoder body = PlanCodec.write(new Encoder(), plan);
     body.number(slots).ints(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
+    if (expectedBytes > 0) {
+      body.number(expectedBytes);
+    }
     var hash = com.dynatrace.hash4j.hashing.Hashing.xxh3_128().hashBytesTo128Bits(body.toBytes());
     return new Encoder()
         .fixed(hash.getMostSignificantBits())
@@ -47,7 +64,8 @@ public record Fragment(
             in.ints(),
             in.ints(),
             in.ints(),
-            in.bool());
+            in.bool(),
+            in.hasMore() ? in.number() : 0);
     if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
       throw Decoder.malformed("a parameter's number");
     }

@@ -32,6 +32,7 @@ final class FragmentRun extends ShardRun {
   record Demand(int rows, CompletableFuture<byte[]> reply) {}
 
   private final Fragment fragment;
+  private final long expectedBytes;
   private final Cursors cursors;
   private final Deadline deadline;
   private final @Nullable Footprint footprint;
@@ -68,6 +69,8 @@ final class FragmentRun extends ShardRun {
         BATCH_ROWS,
         MEMORY_LIMIT_BYTES);
     this.fragment = fragment;
+    // The catalog's counts say nothing of a few graphs.
+    expectedBytes = dataset.equals(Dataset.EVERYTHING) ? fragment.expectedBytes() : 0;
     this.deadline = deadline;
     this.footprint = footprint;
     this.cursors = cursors;
@@ -77,6 +80,8 @@ final class FragmentRun extends ShardRun {
   /** Runs to the end, or until the gateway loses interest. */
   void execute(Operator operator, Decoder keys) {
     try {
+      reserve(expectedBytes);
+      release(expectedBytes);
       Batch input = readKeys(keys);
       if (input.size() > 0) {
         operator.run(this, input, this::write);

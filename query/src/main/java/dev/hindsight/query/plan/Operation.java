@@ -74,6 +74,11 @@ sealed interface Operation
       return method == Choices.Method.BIND ? seeds.and(bound) : Slots.NONE;
     }
 
+    /** Whether the modifier at a depth gets every row of the body. */
+    boolean readsBody(int depth) {
+      return modifiers.stream().skip(depth + 1L).allMatch(Algebra.Project.class::isInstance);
+    }
+
     /** The same with these variables bound when its body starts. */
     Subquery given(Slots slots) {
       return new Subquery(body, modifiers, slots, Slots.NONE);

@@ -55,6 +55,9 @@ public final class PlanBuilder {
    */
   private final List<Integer> counted = new ArrayList<>();
 
+  /** The most memory that one of its modifiers is known to need. */
+  private long expectedBytes;
+
   private PlanBuilder(Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
     this.choices = choices;
     this.sources = sources;
@@ -180,6 +183,7 @@ public final class PlanBuilder {
 
     shipped = new BitSet();
     counted.clear();
+    expectedBytes = 0;
     Demand wanted = Demand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
@@ -189,6 +193,7 @@ public final class PlanBuilder {
     if (reduction != null) {
       Modifiers.expressions(reduction.modifier()).forEach(this::noted);
       plan = reduction.inShard(plan);
+      expect(reduction.modifier(), block, reduction.needed());
       outputs = reduction.sent(outputs);
       // A shard cannot be asked later whether a row is among its first, so repeats are dropped
       // below.
@@ -202,7 +207,8 @@ public final class PlanBuilder {
             requireNonNull(shipped).stream().toArray(),
             keys.toArray(),
             outputs.toArray(),
-            distinct);
+            distinct,
+            expectedBytes);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
     Leaves.Dispatch dispatch =
@@ -342,9 +348,16 @@ public final class PlanBuilder {
         };
     Plan input = subquery(subquery, depth + 1, below, neededBelow);
     Plan plan = Modifiers.apply(modifier, input, needed);
+    if (shipped != null && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
+      expect(modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
+    }
     return demand.forgets() && !(modifier instanceof Algebra.Project)
         ? Modifiers.spilling(plan)
         : plan;
+  }
+
+  private void expect(Algebra modifier, Block body, long rows) {
+    expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
   }
 
   private @Nullable Plan quickCount(Algebra modifier, Block body, Demand demand) {
