@@ -35,7 +35,7 @@ G1 won over Serial because it has no full pause. It still stops for 85 to 120 ms
 
 - What survives is mostly new shapes and their plans, which stay. G1 copied 3.3 MB in each pause, for 8 of its 15 ms. They are now promoted at once, and pauses were 7 to 12 ms in a later run.
 - Serial with a young generation of 24 MB paused for 4 to 26 ms, so a smaller one alone is no cure.
-- G1's young generation is at least 5% of the heap, and the heap grows when collecting is dear. A gateway reached 11 GB, and paused for 40 ms. The floor is now 1%.
+- G1's young generation is at least 5% of the heap, and the heap grows when collecting is dear. A gateway reached 11 GB, and paused for 40 ms. The floor is now 1%, which [gains little](#one-machine-at-300-million-edges).
 
 On 32 quiet cores, with one replica a shard, three alternating runs each:
 
@@ -46,6 +46,24 @@ On 32 quiet cores, with one replica a shard, three alternating runs each:
 
 The last run held 40,000 until its final seconds, for no cause that was found. So the one-core saving does not show here; more busy threads may share the same physical cores.
 With 72 replicas at 38,000 a second, the parallel collector was no cheaper than G1 (0.42 to 0.47 ms against 0.40 to 0.52).
+
+## One machine at 300 million edges
+
+A default local cluster on 32 cores (72 replica processes, seed 1, 3,400 connections), restarted on its data for each run. `bench ladder` ran a closed loop for 33 s and then
+each rate for 8 s, so nothing was held for long and the replicas were still warming. Runs took turns with G1's floor at 5% and 1%; the cells have the second and third run of each.
+
+| | Floor of 5% | Floor of 1% | CPU a query in all, ms |
+|---|---|---|---|
+| Peak, queries/s | 36,000, 37,500 | 40,300, 37,400 | 0.57 to 0.62 |
+| p50 and p99 at 24,000, ms | 2.8 and 20, 2.4 and 16 | 2.5 and 19, 2.4 and 18 | 0.64 to 0.68 |
+| At 30,000 | 3.1 and 23, 3.3 and 23 | 3.2 and 21, 3.5 and 23 | 0.59 to 0.64 |
+| At 36,000 | 5.2 and 63, 6.4 and 135 | 5.1 and 50, 8.2 and 59 | 0.56 to 0.62 |
+
+In the first run of each, the cores waited 237 and 395 s for the host. Those peaked at 28,500 and 22,000, and refused some of 24,000. No answer was wrong in any.
+
+So the goodput is between 30,000 and 36,000, short of 45,000, at 0.6 ms a query and not 0.35. Gateways take 0.44 to 0.50 ms, of which storage is 42%, the operators 11%,
+sending 8% and results 4%. Replicas, which serve no query, take 0.10 to 0.12, or over 2 ms a write; with one replica a shard it was 0.04. Those two are where the rest must come from.
+The copy of 3.9 GB took 273 s to build. With the lower floor G1 grew its heap further, to 12 and 16 GB in two runs, while using under 3.
 
 ## TLS
 
