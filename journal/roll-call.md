@@ -26,6 +26,8 @@ Ratis throws the same `IOException` for both, and any failure to open set the fo
 Now the disk must take a write and a sync before and after, the failure must not come from a system call, and it must happen twice. A sector that never reads again
 therefore waits for an operator, which is the safer mistake.
 
+With `strace` failing every sync of three members for 8 s, writes resumed about 3 s after it ended, and no folder was set aside.
+
 After a failed sync, Linux may show bytes that it will never write. So each start copies the open log file and syncs the copy.
 
 Ratis never syncs the log's folder. On ext4 a new file's own sync happens to cover its name, but nothing promises that. Members now list the folder at each entry and sync it when the names

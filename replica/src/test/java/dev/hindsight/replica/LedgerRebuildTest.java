@@ -23,7 +23,6 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
-import dev.hindsight.wire.Service;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -138,24 +137,14 @@ class LedgerRebuildTest {
 
   /** No hint arrives, and node b is never asked to confirm. */
   private Network losingCommitNews() {
-    return new Network() {
-      @Override
-      public String self() {
-        return gateway.self();
-      }
-
-      @Override
-      public CompletableFuture<byte[]> call(
-          String node, Service service, byte[] request, long timeoutMillis) {
-        Decoder in = new Decoder(request);
-        in.natural();
-        return node.equals("b") && ReplicaRequest.decode(in) instanceof ReplicaRequest.Confirm
-            ? new CompletableFuture<>()
-            : gateway.call(node, service, request, timeoutMillis);
-      }
-
-      @Override
-      public void tell(String node, Service service, byte[] request) {}
-    };
+    return LocalNetworks.filtered(
+        gateway,
+        (node, _, request) -> {
+          Decoder in = new Decoder(request);
+          in.natural();
+          ReplicaRequest sent = ReplicaRequest.decode(in);
+          return !(sent instanceof ReplicaRequest.Notice
+              || (node.equals("b") && sent instanceof ReplicaRequest.Confirm));
+        });
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Several nodes' networks inside one process, on real loopback sockets. For tests of other modules.
@@ -37,6 +38,34 @@ public final class LocalNetworks implements AutoCloseable {
       addresses.put(name, NOWHERE);
       rewire();
     }
+  }
+
+  /** Sees each request that a node sends, and says whether it gets through. */
+  public interface Filter {
+    boolean passes(String node, Service service, byte[] request);
+  }
+
+  /** The same network, on which a request that the filter stops is never answered. */
+  public static Network filtered(Network network, Filter filter) {
+    return new Network() {
+      @Override
+      public String self() {
+        return network.self();
+      }
+
+      @Override
+      public CompletableFuture<byte[]> call(
+          String node, Service service, byte[] request, long timeoutMillis) {
+        return filter.passes(node, service, request)
+            ? network.call(node, service, request, timeoutMillis)
+            : new CompletableFuture<>();
+      }
+
+      @Override
+      public void serve(Service service, Handler handler) {
+        network.serve(service, handler);
+      }
+    };
   }
 
   /** Cuts the node off from all others, both ways, until {@link #heal}. */

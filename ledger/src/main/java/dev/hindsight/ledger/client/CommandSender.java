@@ -110,11 +110,7 @@ public final class CommandSender {
     this.limitMillis = limitMillis;
     this.onLeader = onLeader;
     search =
-        new RouteSearch(
-            routes,
-            relays::mayBeBypassed,
-            asked -> call(asked, Request.SUBMIT.begin()),
-            this::found);
+        new RouteSearch(routes, relays, asked -> call(asked, Request.SUBMIT.begin()), this::found);
     sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
   }
 

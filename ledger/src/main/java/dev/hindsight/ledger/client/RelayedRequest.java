@@ -86,6 +86,7 @@ final class RelayedRequest<T> {
   /** Every relay has been asked. Those that have failed are asked again now and then. */
   private void rest() {
     newest = null;
+    relays.noneHelped();
     if (relays.mayBeBypassed()) {
       direct.get().whenComplete((answer, failure) -> Timers.run(home, () -> end(answer, failure)));
     } else if (rests++ == RESTS) {

@@ -78,13 +78,16 @@ public final class Relays {
         .toList();
   }
 
-  /** For a caller whom no relay has helped. The answer may change within a tick. */
+  /** Whether a caller whom no relay has helped may ask the members. It may change within a tick. */
   synchronized boolean mayBeBypassed() {
-    if (count <= FEW) {
-      return true;
+    return count <= FEW || silentTicksLeft == 0;
+  }
+
+  /** No relay has helped a caller. Where they may not simply be bypassed, they are pinged. */
+  synchronized void noneHelped() {
+    if (count > FEW) {
+      used.forEach(this::suspect);
     }
-    used.forEach(this::suspect);
-    return silentTicksLeft == 0;
   }
 
   /** The relay has let a request down. */

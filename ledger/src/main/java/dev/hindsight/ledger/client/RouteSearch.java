@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class RouteSearch {
   private static final int REST_TICKS_WITH_RELAYS = 5;
 
   private final List<Route> routes;
-  private final BooleanSupplier mayAskMembers;
+  private final Relays relays;
   private final Function<Route, CompletableFuture<?>> ask;
   private final Consumer<Route> found;
   private final int restTicks;
@@ -40,11 +39,11 @@ final class RouteSearch {
   /** The futures that {@code ask} gives must complete on the same thread. */
   RouteSearch(
       List<Route> routes,
-      BooleanSupplier mayAskMembers,
+      Relays relays,
       Function<Route, CompletableFuture<?>> ask,
       Consumer<Route> found) {
     this.routes = routes;
-    this.mayAskMembers = mayAskMembers;
+    this.relays = relays;
     this.ask = ask;
     this.found = found;
     restTicks = routes.getFirst().isRelay() ? REST_TICKS_WITH_RELAYS : 1;
@@ -96,8 +95,11 @@ final class RouteSearch {
 
   private void step() {
     lap.removeIf(awaited::contains);
-    if (!lap.isEmpty() && !lap.element().isRelay() && !mayAskMembers.getAsBoolean()) {
-      lap.removeIf(route -> !route.isRelay());
+    if (!lap.isEmpty() && !lap.element().isRelay()) {
+      relays.noneHelped();
+      if (!relays.mayBeBypassed()) {
+        lap.removeIf(route -> !route.isRelay());
+      }
     }
     Route route = lap.poll();
     newest = route;

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -121,26 +123,37 @@ final class LedgerDiskTest {
 
   @Test
   void theLogsFolderIsSyncedBeforeAnEntryInANewFileCounts() throws IOException {
+
     Path events = root.resolve("syncs.jfr");
-    List<String> logFolders = new ArrayList<>();
-    try (Recording recording = new Recording();
-        TestLedger ledger = new TestLedger(root, 3)) {
-      String leader = ledger.leader();
-      ledger
-          .followers()
-          .forEach(name -> logFolders.add(ledger.files(name, "current").getFirst().toString()));
+    List<Path> logFolders = new ArrayList<>();
+    try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      // A new term begins a new file.
-      ledger.stop(leader);
-      ledger.write(1);
-      recording.dump(events);
+      try (TestLedger ledger = new TestLedger(root, 3)) {
+        String leader = ledger.leader();
+        ledger.names.stream()
+            .filter(name -> !name.equals(leader))
+            .forEach(name -> logFolders.add(ledger.files(name, "current").getFirst()));
+        // A new term begins a new file.
+        ledger.stop(leader);
+        ledger.write(1);
+        recording.dump(events);
+      }
     }
-    List<String> synced =
+    List<Path> synced =
         RecordingFile.readAllEvents(events).stream()
             .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
-            .map(event -> event.getString("path"))
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> Path.of(event.getString("path")))
             .toList();
-    assertTrue(synced.containsAll(logFolders), synced::toString);
+    for (Path folder : logFolders) {
+      List<Path> logs =
+          synced.stream()
+              .filter(file -> file.startsWith(folder) && file.toString().contains("log_inprogress"))
+              .distinct()
+              .toList();
+      Path lastButOne = logs.get(logs.size() - 2);
+      assertTrue(synced.lastIndexOf(folder) > synced.lastIndexOf(lastButOne), synced::toString);
+    }
   }
 }

@@ -20,6 +20,7 @@ import dev.hindsight.ledger.member.TestLedger;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
@@ -41,25 +42,11 @@ final class ManyRelaysTest {
   private static final List<String> RELAYS = IntStream.range(0, 64).mapToObj(i -> "r" + i).toList();
 
   /** Notes what a node asks of members. */
-  private record Watched(Network network, Queue<Request> toMembers) implements Network {
-    @Override
-    public String self() {
-      return network.self();
-    }
-
-    @Override
-    public CompletableFuture<byte[]> call(
-        String node, Service service, byte[] request, long timeoutMillis) {
-      if (service == Service.LEDGER) {
-        toMembers.add(Request.of(new Decoder(request)));
-      }
-      return network.call(node, service, request, timeoutMillis);
-    }
-
-    @Override
-    public void serve(Service service, Handler handler) {
-      network.serve(service, handler);
-    }
+  private static Network watched(Network network, Queue<Request> toMembers) {
+    return LocalNetworks.filtered(
+        network,
+        (_, service, request) ->
+            service != Service.LEDGER || toMembers.add(Request.of(new Decoder(request))));
   }
 
   private final Queue<Request> fromNode = new ConcurrentLinkedQueue<>();
@@ -80,7 +67,7 @@ final class ManyRelaysTest {
 
   private void startRelay(String name) {
     Relay.start(
-        new Watched(ledger.networks.start(name), fromRelays),
+        watched(ledger.networks.start(name), fromRelays),
         ledger.names,
         new RelayTree(List.of(name)));
   }
@@ -88,7 +75,7 @@ final class ManyRelaysTest {
   private LedgerClient node(List<String> relays) {
     clients.add(
         RemoteLedger.connect(
-            new Watched(ledger.networks.start("node"), fromNode), ledger.names, relays));
+            watched(ledger.networks.start("node"), fromNode), ledger.names, relays));
     return clients.getLast();
   }
 
@@ -206,7 +193,7 @@ final class ManyRelaysTest {
   void onlyTheUpperTierOfManyRelaysTalksToMembers() {
     RelayTree tree = new RelayTree(RELAYS);
     String lower = tree.lower().getFirst();
-    Relay.start(new Watched(ledger.networks.start(lower), fromNode), ledger.names, tree);
+    Relay.start(watched(ledger.networks.start(lower), fromNode), ledger.names, tree);
     // Its first choice is down.
     Relay.start(ledger.networks.start(tree.above(lower).get(1)), ledger.names, tree);
     LedgerClient node = node(tree.lower());
