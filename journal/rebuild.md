@@ -55,7 +55,7 @@ What the rule needed besides:
 - **Counts are taken anew.** With zeros, the planner took a serving copy to be thousands of times its size.
 
 `hindsight faults --nodes 8 --faults crash-and-lost-ledger` puts gateways 20 ms from replicas, kills every process amid writes and wipes the members. Seed 2 made 12 rebuilds on d93c238 and seed 3 made 17 on 200a047.
-None of 27,990 acknowledged writes was lost, and no other promise was broken.
+None of 27,990 acknowledged writes was lost, and no other promise was broken. On 89dfa10, one such rebuild lost four.
 
 Left open: a write that was never acknowledged can be seen by a query and then dropped. Only the third option closes that. And the names of all graphs and predicates travel in one command of 15 MiB,
 so a catalog between that and its limit of 40 MiB cannot be rebuilt.
