@@ -1,6 +1,7 @@
 package dev.hindsight.conformance;
 
 import dev.hindsight.cli.Main;
+import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,20 @@ public final class TestCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of("up", "--port", String.valueOf(freePorts())));
     arguments.addAll(List.of(options));
     cluster.command(arguments.toArray(String[]::new));
+    return cluster;
+  }
+
+  /** Starts a copy of a stopped cluster's folder, with one gateway, on addresses of its own. */
+  public static TestCluster reopen(Path archive) throws IOException {
+    TestCluster cluster = new TestCluster(Files.createTempDirectory("hindsight-test-"));
+    TestFolders.unzip(archive, cluster.folder);
+    Path config = cluster.folder.resolve(ClusterConfig.FILE_NAME);
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replaceAll("127\\.0\\.0\\.1:\\d+", "127.0.0.1:" + freePorts())
+            .replace("@hindsight-", "@" + cluster.folder.getFileName()));
+    cluster.command("up");
     return cluster;
   }
 

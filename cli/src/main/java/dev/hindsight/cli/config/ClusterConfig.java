@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.ledger.relay.RelayTree;
@@ -40,7 +41,9 @@ public record ClusterConfig(
     List<NodeConfig> nodes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> cells) {
   public static final String FILE_NAME = "cluster.json";
-  static final int FORMAT = 1;
+
+  /** Format 1 lacks some settings. It is read with their defaults, and written back as this one. */
+  static final int FORMAT = 2;
 
   /** A store, with the voters of each of its shards, and the followers of each if there are any. */
   public record StoreConfig(
@@ -60,10 +63,12 @@ public record ClusterConfig(
   public static ClusterConfig read(Path file) throws IOException {
     try {
       JsonNode tree = Json.MAPPER.readTree(TextFiles.read(file));
+      int format = tree.path("format").asInt();
       Usage.require(
-          tree.path("format").asInt() == FORMAT,
-          file + " is not a cluster configuration of format " + FORMAT);
-      return Json.MAPPER.treeToValue(tree, ClusterConfig.class);
+          format >= 1 && format <= FORMAT,
+          file + " is not a cluster configuration of format 1 to " + FORMAT);
+      return Json.MAPPER.treeToValue(
+          ((ObjectNode) tree).put("format", FORMAT), ClusterConfig.class);
     } catch (JsonProcessingException failure) {
       throw Usage.error(file + " is malformed: " + failure.getOriginalMessage());
     }

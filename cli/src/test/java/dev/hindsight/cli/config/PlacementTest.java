@@ -179,7 +179,7 @@ class PlacementTest {
     Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
     assertEquals(config, ClusterConfig.read(file));
 
-    Files.writeString(file, Files.readString(file).replace("\"format\" : 1", "\"format\" : 2"));
+    Files.writeString(file, Files.readString(file).replace("\"format\" : 2", "\"format\" : 3"));
     assertThrows(HindsightException.class, () -> ClusterConfig.read(file));
   }
 }

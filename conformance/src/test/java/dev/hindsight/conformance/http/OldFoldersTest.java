@@ -3,7 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
+import dev.hindsight.conformance.TestFolders;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -37,9 +37,7 @@ class OldFoldersTest {
       assertTrue(archives.contains(KEPT.resolve("format-1.zip")));
       for (Path archive : archives) {
         Path folder = root.resolve(archive.getFileName().toString());
-        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-          copy(zip.getPath("/"), folder);
-        }
+        TestFolders.unzip(archive, folder);
         check(folder);
       }
     }
@@ -51,7 +49,7 @@ class OldFoldersTest {
     String name = System.getProperty("keepFolder");
     if (name != null) {
       try (FileSystem zip = FileSystems.newFileSystem(KEPT.resolve(name), Map.of("create", true))) {
-        copy(root, zip.getPath("/"));
+        TestFolders.copy(root, zip.getPath("/"));
       }
     }
     check(root);
@@ -102,20 +100,5 @@ class OldFoldersTest {
 
   private static boolean holdsHistory(Path folder) {
     return folder.resolve("planner/statistics.log").toFile().length() > 100;
-  }
-
-  static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Path target = to.resolve(from.relativize(path).toString());
-        if (Files.isDirectory(path)) {
-          Files.createDirectories(target);
-        }
-        // Ratis' lock file names the process and its host.
-        else if (!path.endsWith("in_use.lock")) {
-          Files.copy(path, target);
-        }
-      }
-    }
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.conformance.TestFolders;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
@@ -29,7 +30,7 @@ class OldLedgerTest {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       client.update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
-      OldFoldersTest.copy(ledger, folder.resolve("old"));
+      TestFolders.copy(ledger, folder.resolve("old"));
       client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:new> 1 } }").ok();
     }
     Folders.delete(ledger);

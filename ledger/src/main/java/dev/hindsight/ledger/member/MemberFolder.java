@@ -30,16 +30,18 @@ import org.apache.ratis.util.FileUtils;
  * What a member keeps on disk.
  *
  * <pre>
- * raft-1/    Ratis' log and snapshots. The number is the format of the commands in the log
+ * raft-2/    Ratis' log and snapshots. The number is the format of the commands in the log
  * damaged/   a folder that would not open, kept until the member has caught up without it
  * lock       held while a process uses the folder
  * </pre>
  *
- * <p>A snapshot is a {@link SealedFile}.
+ * <p>A snapshot is a {@link SealedFile}. Format 2 only adds kinds of commands, so a folder of
+ * format 1 is renamed. A program that knows only format 1 then refuses it, and does not take it for
+ * damaged.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = 1;
-  private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", FORMAT);
+  private static final int FORMAT = 2;
+  private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", 1);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
   private static final long LEAST_ROOM_BYTES = 2 << 20;
@@ -63,12 +65,16 @@ final class MemberFolder implements AutoCloseable {
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
     Folders.create(folder);
-    try (Stream<Path> entries = Files.list(folder)) {
-      if (entries.anyMatch(
-          entry -> entry.getFileName().toString().matches("raft-\\d+") && !entry.equals(raft))) {
-        throw new HindsightException(
-            ErrorCode.UNSUPPORTED, folder + " holds a ledger in a format other than " + FORMAT);
-      }
+    Path earlier = folder.resolve("raft-1");
+    List<Path> found =
+        Folders.list(folder).stream()
+            .filter(entry -> entry.getFileName().toString().matches("raft-\\d+"))
+            .toList();
+    if (found.size() > 1 || !List.of(earlier, raft).containsAll(found)) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          "found %s, but this program reads one ledger, of format 1 to %d"
+              .formatted(found, FORMAT));
     }
     lock =
         FileChannel.open(
@@ -77,6 +83,10 @@ final class MemberFolder implements AutoCloseable {
       lock.close();
       throw new HindsightException(
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
+    }
+    if (Files.exists(earlier)) {
+      Files.move(earlier, raft, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(folder);
     }
   }
 

@@ -116,7 +116,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-1"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-2"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();
