@@ -24,9 +24,6 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(180)
 class ReleasedClusterTest {
-  private static final String KEYED =
-      "INSERT DATA { <urn:%1$s:x> <urn:name> 'Äb'@de ; <urn:n> 1 ."
-          + " GRAPH <urn:%1$s:gone> { <urn:a> <urn:b> 1, 2 } }";
   private static final String PINNED =
       "SELECT * { ?s <urn:p> '1' . ?s <urn:p> ?o . ?t <urn:p> ?o }";
 
@@ -103,7 +100,10 @@ class ReleasedClusterTest {
         .send(
             "POST",
             "/update",
-            KEYED.formatted(round).getBytes(UTF_8),
+            ("INSERT DATA { <urn:%1$s:x> <urn:name> 'Äb'@de ; <urn:n> 1 ."
+                    + " GRAPH <urn:%1$s:gone> { <urn:a> <urn:b> 1, 2 } }")
+                .formatted(round)
+                .getBytes(UTF_8),
             "Content-Type",
             "application/sparql-update",
             "Idempotency-Key",
