@@ -41,6 +41,7 @@ public final class Admission {
 
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final Seniority seniority = new Seniority();
+  private final CommitDelay commitDelay = new CommitDelay();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
@@ -75,6 +76,10 @@ public final class Admission {
   /** Where updates that have conflicted over the same key take turns. */
   public Lane contended(int key) {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  }
+
+  public CommitDelay commitDelay() {
+    return commitDelay;
   }
 
   public Seniority seniority() {

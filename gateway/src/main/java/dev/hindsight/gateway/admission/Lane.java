@@ -255,6 +255,11 @@ public final class Lane {
     return running.size() + slow;
   }
 
+  /** Whether it has just refused a request, or its queue stands. */
+  public synchronized boolean isShedding() {
+    return isShedding(clock.nanos());
+  }
+
   /** How long to hold a refusal back: see {@link RefusalSpacing}. */
   public synchronized long spaceRefusal() {
     return spacing.holdNanos(pace.perNano(), clock.nanos());

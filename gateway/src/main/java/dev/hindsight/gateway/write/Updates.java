@@ -4,6 +4,8 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.CommitDelay;
 import dev.hindsight.gateway.admission.Seniority;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.sparql.DataUpdates;
@@ -15,6 +17,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
+import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.update.Update;
 
 /** Runs a SPARQL update as one serializable write. */
@@ -27,16 +31,26 @@ public final class Updates {
 
   private static final long PATIENT_NANOS = 500_000_000;
 
+  /** What an update does, and whether that depends on a pattern's matches. */
+  private record Parsed(Consumer<UpdateRun> operations, boolean conditional) {}
+
   private Updates() {}
 
   /** Returns the version written. */
   public static long run(Call call, String text) {
     Commits commits = new Commits(call, () -> text + targetOf(call));
-    Consumer<UpdateRun> operations = call.parse(text, () -> parse(text));
+    Parsed parsed = call.parse(text, () -> parse(text));
+    Admission admission = call.backend().admission();
+    if (parsed.conditional()
+        && admission.lane(Admission.Kind.LIGHT, call.exchange().loop()).isShedding()) {
+      admission
+          .commitDelay()
+          .check(call.exchange().arrivalNanos(), call.timeoutNanos(), System.nanoTime());
+    }
     try (RightOfWay _ = commits.rightOfWay()) {
-      return commits.unlessRepeated(() -> attempt(call, commits, operations));
+      return commits.unlessRepeated(() -> attempt(call, commits, parsed.operations()));
     } finally {
-      call.backend().admission().seniority().withdraw(call);
+      admission.seniority().withdraw(call);
     }
   }
 
@@ -67,7 +81,7 @@ public final class Updates {
         }
         try {
           Write write = pending.toWrite(() -> call.catalog().version());
-          return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write);
+          return overflow.hasBegun() ? overflow.commit(write) : timedCommit(call, commits, write);
         } catch (HindsightException failure) {
           if (failure.code() != ErrorCode.CONFLICT || !pending.hasRead()) {
             throw failure;
@@ -96,16 +110,29 @@ public final class Updates {
     }
   }
 
-  private static Consumer<UpdateRun> parse(String text) {
+  private static long timedCommit(Call call, Commits commits, Write write) {
+    CommitDelay delay = call.backend().admission().commitDelay();
+    delay.began(call, System.nanoTime());
+    try {
+      return commits.commit(write);
+    } finally {
+      delay.ended(call, System.nanoTime());
+    }
+  }
+
+  private static Parsed parse(String text) {
     Optional<List<DataUpdates.Operation>> plain = DataUpdates.parse(text, Template.NO_GRAPH);
     if (plain.isPresent()) {
-      return run -> plain.get().forEach(run::apply);
+      return new Parsed(run -> plain.get().forEach(run::apply), false);
     }
     List<Update> operations = Queries.parseUpdate(text).getOperations();
-    return run -> {
-      for (int i = 0; i < operations.size(); i++) {
-        run.apply(operations.get(i), i == operations.size() - 1);
-      }
-    };
+    return new Parsed(
+        run -> {
+          for (int i = 0; i < operations.size(); i++) {
+            run.apply(operations.get(i), i == operations.size() - 1);
+          }
+        },
+        operations.stream()
+            .anyMatch(each -> each instanceof UpdateModify || each instanceof UpdateDeleteWhere));
   }
 }
