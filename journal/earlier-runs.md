@@ -5,7 +5,7 @@ These are measurements of particular commits, nearly all from before serving cop
 
 ## Under overload
 
-From [`bench surge`, `heavy` and `failover`](../docs/benchmarks.md#faults-and-overload), one run each, on a 32-core virtual machine (AMD EPYC) that
+From [`bench surge`, `heavy` and `failover`](../docs/benchmarks.md#scenarios), one run each, on a 32-core virtual machine (AMD EPYC) that
 also ran the driver. The workload is the stand-in with 10 million edges and, unless stated, seed 23: 72 replica processes, 5% writes and 3,400 connections.
 No answer was wrong, and no query failed except by refusal. [HTTP](http.md#overload) has the rules by which a gateway refuses.
 
@@ -205,26 +205,3 @@ The disputes that were read are of these kinds. In each, Hindsight follows the s
 | `?s ?p ?o . ?p :q* ?x`, with the predicate in no other place | No row: the path ranges over subjects and objects. | They start it from the predicate. |
 | `?x ^(:p/:q) ?y` | The same rows as `?y :p/:q ?x`. | Jena loses some. |
 | An OPTIONAL in a nested group inside EXISTS | Outer values are substituted everywhere. | The nested group does not see them. |
-
-## The workloads' measured properties
-
-From `bench profile` at 10 million edges; ranges are over seeds 1 to 3, the rest is seed 1:
-
-| | `standin` | `hostile` |
-|---|---|---|
-| Data | A made-up drug graph with power-law degrees and correlated predicates | Cohorts, cases and agents |
-| Stores | 24; the largest holds 20% | 12, all with one vocabulary and namespace |
-| Extra copies of triples in other stores | 7% | 5% |
-| Shapes | 500 stars, chains, snowflakes and cycles | 120, of four traps |
-| Patterns | 2 to 12, median 5 | 3 to 7, median 5 |
-| Stores that a shape reads | median 4; 56 to 60% read 2 to 5 | 12 |
-| Mean index entries, with the best order | 495 to 559 | 375 |
-| Queries that read 8,000 entries or more | 0.9 to 1.1% | none |
-| Mean JSON | 15.5 to 16.6 KB | 4.0 KB |
-| Answers that are not empty | 90% | 84% |
-| Shapes where some order from the constants costs 10 (100) times the best | 22% (4%) | 75% (38%) |
-| Shapes where scanning their largest predicate costs 100 times the best | 95% | 100% |
-| Shapes whose best order depends on the constant | 16% | none |
-
-Of the stand-in's shapes, 124 have a FILTER comparison, 100 ORDER BY with LIMIT, 83 OPTIONAL, 59
-GROUP BY, 47 NOT EXISTS, 42 VALUES, 36 UNION and 29 a path.

@@ -100,3 +100,76 @@ is a stale answer to a *workload* query, as from a result cache; only the probes
 - Virtuoso 7.2, on 10 million edges, differed on 47 of 3,876 answers. All eight recurring shapes
   concerned have a `*` or `+` path; in the cases read, it returned extra rows, as its known fault on
   paths would. It took 31 ms of CPU a query over that cold 30 s run.
+
+## The workloads' measured properties
+
+From `bench profile` at 10 million edges; ranges are over seeds 1 to 3, the rest is seed 1:
+
+| | `standin` | `hostile` |
+|---|---|---|
+| Data | A made-up drug graph with power-law degrees and correlated predicates | Cohorts, cases and agents |
+| Stores | 24; the largest holds 20% | 12, all with one vocabulary and namespace |
+| Extra copies of triples in other stores | 7% | 5% |
+| Shapes | 500 stars, chains, snowflakes and cycles | 120, of four traps |
+| Patterns | 2 to 12, median 5 | 3 to 7, median 5 |
+| Stores that a shape reads | median 4; 56 to 60% read 2 to 5 | 12 |
+| Mean index entries, with the best order | 495 to 559 | 375 |
+| Queries that read 8,000 entries or more | 0.9 to 1.1% | none |
+| Mean JSON | 15.5 to 16.6 KB | 4.0 KB |
+| Answers that are not empty | 90% | 84% |
+| Shapes where some order from the constants costs 10 (100) times the best | 22% (4%) | 75% (38%) |
+| Shapes where scanning their largest predicate costs 100 times the best | 95% | 100% |
+| Shapes whose best order depends on the constant | 16% | none |
+
+Of the stand-in's shapes, 124 have a FILTER comparison, 100 ORDER BY with LIMIT, 83 OPTIONAL, 59
+GROUP BY, 47 NOT EXISTS, 42 VALUES, 36 UNION and 29 a path.
+
+In the hostile data, four families of entities use the same predicates in rotated roles, so counts
+and heavy hitters for each predicate are alike and mislead. Its patterns come in random order.
+
+| Trap | What estimates miss |
+|---|---|
+| `correlated` | For these subjects one predicate has dozens of objects, and another nearly none. |
+| `behind` | Both constants have one edge, but a hub lies right behind one of them. |
+| `cycle` | Two predicates meet, and the wide one must be checked, not followed. |
+| `flip` | A later bulk file grows one predicate tenfold. The old best order then costs 4 to 7 times the new one. |
+
+`hubs` is hostile in another way: for 94% of its 120 shapes the best order depends on the constants. Its 6 stores hold reviews, each of a
+product, on a site and by an author. A few of those have thousands of reviews, and most have two or three. Half the constants are found by a name or a number.
+
+| Trap | What estimates miss |
+|---|---|
+| `near`, `far` | Two or three constants that look alike, any of which may have a hub one or two hops behind it. |
+| `cycle` | A cycle through entities that may be hubs. |
+| `correlated` | Two properties that are wide for some subjects, and tests that agree for some values. |
+
+## The scenarios' targets in full
+
+| Command | Does | Targets |
+|---|---|---|
+| `learning` | Warms a newly loaded cluster with `planner=baseline`, then sends 2 minutes of traffic. | Regret within 1.5 after 30 s and 1.2 at the end. 95% intervals hold 90% of runs. |
+| `thrash` | After 105 s of calm, pauses every replica of a mirrored store for 2 s at second 10, 30, 40 and 50. From second 65 to 125 lets them run for 5 ms in every 50. | No lease lapses, and the pauses change no plan (see below). Runs are planned again no more often than before, nor more often in the pauses and the slowness than between them. No query goes unanswered. Queries that do not need the store keep a p99 of 40 ms, and all have it 3 s after the last pause. The slow store's queries are as quick as usual within 30 s, and stay so. The timeline has both stores' CPU use. |
+| `staleness --workload hostile` | Loads the bulk file at second 10 and goes on for `--phase` (30 s). Then the same with its deletion. | No query takes over 1 s. Each second's p99 is within 40 ms after 5 s. Regret is within 1.5 at the end. |
+| `contention` | Sends 80% of the traffic to three shapes. | Learning threads and planners take under 3% of the CPU time. No trial, failure or rare shape's sample is shed. Produced = logged + shed. |
+| `outage` | Kills every planner, and goes on for `--duration` (10 minutes). `cluster up` starts them again. | p99 stays within 40 ms, and the peak falls by under 10%. |
+
+Plans change with no fault too, so `thrash` reads each change's time, stores and reason from `/shapes`, with an administrator's token, and prints the suspects.
+A shape is exposed if it reads the store or its mirror. "No more" means within two standard deviations.
+
+- In a pause and the 3 s after it, no exposed shape's plan is revoked, and those shapes change plan no more than in the 5 s before it.
+- From the first pause on there are no more changes, adoptions or revocations than in the 115 s before, and the exposed shapes have no larger share of the changes.
+
+`thrash` sends SIGSTOP and SIGCONT to the processes that `--status` lists for the store. It needs
+Linux and a local cluster in which no process holds two stores, and it resumes them when it exits. If
+`staleness` is interrupted, remove its file before the next run: write it with `generate --bulk` and
+post it to `/load?store=site12&delete=true`.
+
+Each warms the cluster up for `--warmup` (60 s), checks every answer, and prints `met` or `MISSED` for each target.
+
+| Command | Does | Targets |
+|---|---|---|
+| `failover --rate R --dir D` | Pauses for 5 s, and later kills and restarts, the busiest planner, each ledger member and the busiest replica, unless they are gateways too. R should be 70% of goodput. | No query fails, each second's p99 is under 100 ms, and no write takes over 2 s. |
+| `surge` | Finds the peak with `--clients`. Then, for 15 s each and on top of 40% of the peak, offers `--times` the peak (2 and 5), and floods with `--retrying` clients that ask again 5 ms after a 429. | 80% of the peak is served, refusals take under 40 ms at p99, latency is normal within 5 s, and resident memory grows by under 10%. |
+| `heavy --rate R` | Three times, adds twenty clients who send a cross join, a wide star and a sort of everything, with `timeout=30`. Then abandons, cancels and times out such queries. | The light queries' p99 less than doubles, and the nodes are idle within 3 s. |
+
+`failover` needs Linux, and leaves `--status` out of date.
