@@ -35,6 +35,11 @@ final class PeerCopies {
 
   private static final long ANSWER_MILLIS = 5_000;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /**
+   * The wait for a builder that never finishes, for each holder ahead in the list. If all gave up
+   * together, their extracts would swamp the replicas.
+   */
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   /** A silent builder may only be busy. It is waited for about as long as building would take. */
@@ -79,7 +84,8 @@ final class PeerCopies {
     long start = System.nanoTime();
     long promisedNanos = start;
     long silenceNanos = Math.min(MOST_SILENCE_NANOS, expectedBytes * SILENCE_NANOS_PER_BYTE);
-    for (boolean waiting = true; waiting && System.nanoTime() - start < PATIENCE_NANOS; ) {
+    long patienceNanos = PATIENCE_NANOS * Math.max(1, holders.indexOf(network.self()));
+    for (boolean waiting = true; waiting && System.nanoTime() - start < patienceNanos; ) {
       waiting = false;
       Collections.shuffle(others);
       for (String node :

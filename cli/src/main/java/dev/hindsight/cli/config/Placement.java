@@ -53,8 +53,8 @@ public final class Placement {
   private static final int LEAST_FOR_FIVE_MEMBERS = 24;
 
   /**
-   * With this many, so have replicas and planners, on up to one machine in five. The gateways'
-   * memory then all goes to serving copies. See journal/layouts.md.
+   * With this many, so have replicas and planners. The gateways' memory then all goes to serving
+   * copies. See journal/layouts.md.
    */
   private static final int LEAST_FOR_STORE_MACHINES = 100;
 
@@ -82,7 +82,7 @@ public final class Placement {
     ledgers = or(topology.ledgers(), apart && room < LEAST_FOR_FIVE_MEMBERS ? 3 : ledgers);
     int storeMachines =
         apart && room >= LEAST_FOR_STORE_MACHINES
-            ? Math.max(topology.replicas(), Math.min(room / 5, 12 + room / 20))
+            ? Math.max(topology.replicas(), 12 + room / 20)
             : 0;
     int gateways =
         or(
