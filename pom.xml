@@ -20,16 +20,17 @@
     <module>storage</module>
     <module>catalog</module>
     <module>ledger</module>
-    <module>commit</module>
+    <module>writer</module>
     <module>replica</module>
     <module>algebra</module>
     <module>functions</module>
     <module>sparql</module>
-    <module>engine</module>
+    <module>operators</module>
     <module>query</module>
     <module>learning</module>
     <module>copy</module>
     <module>gateway</module>
+    <module>node</module>
     <module>bench</module>
     <module>faults</module>
     <module>cli</module>

@@ -11,12 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-gateway</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-replica</artifactId>
+      <artifactId>hindsight-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -36,11 +31,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

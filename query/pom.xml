@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-engine</artifactId>
+      <artifactId>hindsight-operators</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-commit</artifactId>
+      <artifactId>hindsight-writer</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -5,13 +5,13 @@ import dev.hindsight.bench.Showcase;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
-import dev.hindsight.cli.client.Table;
-import dev.hindsight.cli.config.Settings;
-import dev.hindsight.cli.config.Topology;
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.client.TextTable;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Settings;
+import dev.hindsight.node.config.Topology;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -144,7 +144,7 @@ final class DemoCommand implements Callable<Integer> {
 
   /** One shape's medians, with the gateway's own reasons. */
   private static void explain(Showcase.Gain gain, URI gateway) throws IOException {
-    Table table = new Table("median", "requests", "why");
+    TextTable table = new TextTable("median", "requests", "why");
     try (GatewayClient client = new GatewayClient(gateway.toString(), null, null)) {
       addWay(table, gain.baseline(), analyze(client, gain, "baseline", "off"));
       addWay(table, gain.learned(), analyze(client, gain, "learned", "off"));
@@ -170,7 +170,7 @@ final class DemoCommand implements Callable<Integer> {
             true));
   }
 
-  private static void addWay(Table table, Showcase.Latency latency, JsonNode report) {
+  private static void addWay(TextTable table, Showcase.Latency latency, JsonNode report) {
     JsonNode served = report.path("served");
     table.add(
         "%.2f ms".formatted(latency.p50Millis()),

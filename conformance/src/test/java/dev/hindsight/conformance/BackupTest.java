@@ -5,8 +5,8 @@ import static dev.hindsight.conformance.Shell.succeeds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Json;
 import dev.hindsight.faults.load.OldProxy;
+import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class BackupTest {
   }
 
   private static List<JsonNode> homes(String url) throws IOException {
-    return Json.MAPPER.readTree(succeeds("stores", url)).findValues("graphs");
+    return ConfigJson.MAPPER.readTree(succeeds("stores", url)).findValues("graphs");
   }
 
   /** Cuts each file short and changes it, and puts it back. */

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.config.Json;
-import dev.hindsight.cli.config.Role;
+import dev.hindsight.node.config.ConfigJson;
+import dev.hindsight.node.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,7 +102,7 @@ class BackupUnderFaultsTest {
 
   private void assertHoldsExactlyItsVersion(String quads) throws IOException {
     long version =
-        Json.MAPPER.readTree(folder.resolve("backup.json").toFile()).get("version").asLong();
+        ConfigJson.MAPPER.readTree(folder.resolve("backup.json").toFile()).get("version").asLong();
     List<String> expected =
         written.keySet().stream().filter(quad -> written.get(quad) <= version).sorted().toList();
     assertTrue(expected.size() < written.size(), "writes went on after the backup's version");

@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.client.GatewayClient;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Secrets;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Patience;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -71,7 +71,7 @@ class BalancersTest {
 
   private void awaitTraffic() {
     long before = rounds.get();
-    assertTrue(Patience.await(PATIENCE, () -> rounds.get() > before + 1000), failures::toString);
+    assertTrue(Polling.await(PATIENCE, () -> rounds.get() > before + 1000), failures::toString);
   }
 
   private Process startBalancer(String program, int port, ClusterConfig config, Secrets secrets)
@@ -153,7 +153,7 @@ class BalancersTest {
           "--token-file=" + secrets.adminToken(),
           "ASK {}"
         };
-        assertTrue(Patience.await(PATIENCE, () -> Shell.run(probe).status() == 0));
+        assertTrue(Polling.await(PATIENCE, () -> Shell.run(probe).status() == 0));
         Stream.generate(() -> Thread.ofPlatform().daemon().unstarted(() -> keepAsking(client)))
             .limit(CLIENTS)
             .forEach(Thread::start);

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Json;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -88,7 +88,7 @@ class CommandLineTest {
   @Test
   void statusNamesEachNodesProcessRolesAndShards() throws IOException {
     JsonNode status =
-        Json.MAPPER.readTree(
+        ConfigJson.MAPPER.readTree(
             succeeds("cluster", "status", "--json", "--dir", cluster.local().folder()));
     JsonNode node = status.path("nodes").path(0);
     assertEquals(cluster.gateway().toString(), status.path("gateways").path(0).asText());

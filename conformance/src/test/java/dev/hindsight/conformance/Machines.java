@@ -3,11 +3,11 @@ package dev.hindsight.conformance;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Operator;
-import dev.hindsight.cli.local.Patience;
-import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.Folders;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,9 +67,9 @@ final class Machines implements AutoCloseable {
 
   void await(Predicate<NodeReport> wanted) throws IOException {
     LocalCluster cluster = LocalCluster.open(out);
-    try (Operator operator = cluster.connect()) {
+    try (AdminClient operator = cluster.connect()) {
       assertTrue(
-          Patience.await(
+          Polling.await(
               Duration.ofMinutes(3),
               () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)));
     }

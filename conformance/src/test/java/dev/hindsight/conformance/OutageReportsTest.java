@@ -4,9 +4,9 @@ import static dev.hindsight.conformance.Shell.succeeds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.local.Patience;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,7 @@ class OutageReportsTest {
 
       cluster.local().process(others.getFirst()).kill();
       assertTrue(
-          Patience.await(
+          Polling.await(
               Duration.ofMinutes(1),
               () -> gateway.send("OPTIONS", "/ready?stores=any", NOTHING).status() == 200));
       String ready = gateway.send("GET", "/ready", NOTHING, reader).text();

@@ -10,10 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
-import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.deploy.Authority;
-import dev.hindsight.cli.local.Patience;
 import dev.hindsight.core.Folders;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.deploy.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
@@ -54,11 +54,11 @@ class RealMachinesTest {
     Secrets renewed = new Secrets(out).issuedTo("node-1");
     Files.copy(renewed.certificate(), own.certificate(), REPLACE_EXISTING);
     Path log = folder.resolve("node-1/log");
-    assertTrue(Patience.await(PATIENCE, () -> has(log, "Keeping the former certificate")));
+    assertTrue(Polling.await(PATIENCE, () -> has(log, "Keeping the former certificate")));
     succeeds("stores", "--url=https://127.0.0.1:" + port, trust, admin);
     Files.copy(renewed.key(), own.key(), REPLACE_EXISTING);
     assertTrue(
-        Patience.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
+        Polling.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
 
     Secrets company = new Secrets(folder.resolve("company"));
     Authority.create(company).issue("sparql", List.of("localhost"), company);
@@ -67,11 +67,11 @@ class RealMachinesTest {
         Files.copy(company.certificate(), own.folder().resolve("https-certificate.pem"));
     String trustCompany = "--authority=" + company.authority();
     assertTrue(
-        Patience.await(
+        Polling.await(
             PATIENCE, () -> Shell.run("stores", byName, trustCompany, admin).status() == 0));
     Files.delete(certificate);
     assertTrue(
-        Patience.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
+        Polling.await(PATIENCE, () -> Shell.run("stores", byName, trust, admin).status() == 0));
   }
 
   private static boolean has(Path file, String words) {
@@ -102,10 +102,10 @@ class RealMachinesTest {
         "--authority=" + secrets.authority(),
         "--token-file=" + secrets.adminToken()
       };
-      assertTrue(Patience.await(PATIENCE, () -> Shell.run(list).out().contains("/load")));
+      assertTrue(Polling.await(PATIENCE, () -> Shell.run(list).out().contains("/load")));
       machines.process("node-1").destroy();
       assertTrue(
-          Patience.await(PATIENCE, () -> Shell.run(list).error().contains("no gateway answers")));
+          Polling.await(PATIENCE, () -> Shell.run(list).error().contains("no gateway answers")));
       file.submit(UTF_8.encode("<urn:s> <urn:late> <urn:o> ."));
       file.close();
       assertEquals(1, assertDoesNotThrow(() -> load.get()).get("triples").asInt());
@@ -186,7 +186,7 @@ class RealMachinesTest {
     machines.awaitReady();
     // The gateway may hear where node-2 is a moment after it hears what node-2 holds.
     assertTrue(
-        Patience.await(
+        Polling.await(
             Duration.ofMinutes(1),
             () -> Shell.run("query", url, trust, rebuilt, ask).out().equals("true\n")));
     succeeds("token", "create", "ann", "--read", "a", url, trust, rebuilt);

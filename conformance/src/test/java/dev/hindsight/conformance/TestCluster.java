@@ -1,8 +1,8 @@
 package dev.hindsight.conformance;
 
 import dev.hindsight.cli.Main;
-import dev.hindsight.cli.config.ClusterConfig;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

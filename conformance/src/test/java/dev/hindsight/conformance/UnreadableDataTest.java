@@ -3,7 +3,7 @@ package dev.hindsight.conformance;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.cli.local.Patience;
+import dev.hindsight.node.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ class UnreadableDataTest {
       cluster.command("start", node);
 
       assertTrue(
-          Patience.await(
+          Polling.await(
               Duration.ofSeconds(60), () -> metrics(gateway).contains("hindsight_ledger_up 1")));
       assertTrue(metrics(gateway).contains("hindsight_store_readable{store=\"a\"} 0"));
       assertEquals(200, gateway.send("GET", "/health", new byte[0]).status());

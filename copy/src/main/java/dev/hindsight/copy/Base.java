@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.storage.Change;
 import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,7 @@ final class Base {
     long limitBytes();
 
     /** Hears how large a scope's part of a store turned out. */
-    void measured(Catalog catalog, Scope scope, int store, long bytes);
+    void measured(Catalog catalog, CopyScope scope, int store, long bytes);
 
     /** Hears what became of extracts. */
     void merged(long extractBytes, long mergedBytes);
@@ -202,7 +202,7 @@ final class Base {
     for (Shard shard : shards) {
       all =
           all.thenCombine(
-              Background.call(threads, () -> extractWhenFree(catalog, shard, folder, checkSize)),
+              BlockingWork.call(threads, () -> extractWhenFree(catalog, shard, folder, checkSize)),
               (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     }
     return all;
@@ -239,7 +239,7 @@ final class Base {
   }
 
   private void add(List<Path> files) throws IOException {
-    Change change = Change.NONE.withSegments(List.of(), files);
+    ShardChange change = ShardChange.NONE.withSegments(List.of(), files);
     copy.checkOpen();
     room.makeFor(copy, bytesOf(files));
     requireNonNull(copy.store()).prepare(change);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the copy's files hold every commit up to here, and perhaps later ones
  * @param ownVersion the least durable version of the copy's store for which that is true
  */
-record Bookmark(Scope scope, String history, Position position, long ownVersion) {
+record Bookmark(CopyScope scope, String history, Position position, long ownVersion) {
   private static final int FORMAT = 1;
   private static final String NAME = "bookmark";
 
@@ -33,7 +33,7 @@ record Bookmark(Scope scope, String history, Position position, long ownVersion)
         return null;
       }
       Decoder in = new Decoder(body);
-      return new Bookmark(Scope.decode(in), in.string(), Position.decode(in), in.number());
+      return new Bookmark(CopyScope.decode(in), in.string(), Position.decode(in), in.number());
     } catch (IOException | HindsightException _) {
       return null;
     }

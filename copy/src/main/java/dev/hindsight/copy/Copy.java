@@ -6,7 +6,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -14,9 +13,10 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class Copy {
     }
   }
 
-  final Scope scope;
+  final CopyScope scope;
   final Path folder;
   final LoadFiles loads;
 
@@ -82,7 +82,7 @@ final class Copy {
   private volatile long savedVersion = -1;
 
   /** A copy with no base yet. The callback runs under its lock. */
-  Copy(Scope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
+  Copy(CopyScope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
     this.scope = scope;
     this.folder = folder;
     this.loads = loads;
@@ -186,8 +186,8 @@ final class Copy {
     if (open == null || !open.isKeepingUp()) {
       return false;
     }
-    Change change = quadsOf(id, batches);
-    Change files = loads.fetched(batches);
+    ShardChange change = quadsOf(id, batches);
+    ShardChange files = loads.fetched(batches);
     if (files == null || !open.isPrepared(files)) {
       return false;
     }
@@ -199,17 +199,17 @@ final class Copy {
   }
 
   /** What one commit's batches do to the copy, apart from their files. */
-  Change quadsOf(int id, List<ShardBatch> batches) {
+  ShardChange quadsOf(int id, List<ShardBatch> batches) {
     Set<Term> cleared = new LinkedHashSet<>();
     List<Quad> deletes = new ArrayList<>();
     List<Quad> inserts = new ArrayList<>();
     for (ShardBatch part : batches) {
-      Change change = Change.decode(new Decoder(part.batch().change()));
+      ShardChange change = ShardChange.decode(new Decoder(part.batch().change()));
       cleared.addAll(change.clearedGraphs());
       keepHeld(id, change.deletes(), deletes);
       keepHeld(id, change.inserts(), inserts);
     }
-    return Change.of(List.copyOf(cleared), deletes, inserts);
+    return ShardChange.of(List.copyOf(cleared), deletes, inserts);
   }
 
   private void keepHeld(int id, List<Quad> quads, List<Quad> into) {
@@ -251,7 +251,7 @@ final class Copy {
   }
 
   /** Applies a small or prepared part of what a lagging store lacks. */
-  synchronized void applyLate(Change change) {
+  synchronized void applyLate(ShardChange change) {
     checkOpen();
     ShardStore open = requireNonNull(store);
     open.apply(open.appliedVersion() + 1, change);

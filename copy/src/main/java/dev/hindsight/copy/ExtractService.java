@@ -55,7 +55,7 @@ public final class ExtractService implements AutoCloseable {
 
     @Override
     public void close() {
-      files.forEach(Background::delete);
+      files.forEach(BlockingWork::delete);
     }
   }
 
@@ -63,7 +63,7 @@ public final class ExtractService implements AutoCloseable {
   private final Path folder;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Loans loans = new Loans();
-  private final ExecutorService threads = Background.threads("extract");
+  private final ExecutorService threads = BlockingWork.threads("extract");
   private final AtomicBoolean sweeping = new AtomicBoolean();
   private volatile boolean closed;
 
@@ -74,14 +74,14 @@ public final class ExtractService implements AutoCloseable {
 
   /** Starts serving. The folder is for it alone, and is emptied. */
   public static ExtractService start(Network network, ShardViews shards, Path folder) {
-    Background.delete(folder);
+    BlockingWork.delete(folder);
     ExtractService service = new ExtractService(shards, folder);
     network.serve(Service.EXTRACT, service::handle);
     return service;
   }
 
   /** The job must be random. */
-  static byte[] request(long job, Catalog catalog, Shard shard, Scope scope) {
+  static byte[] request(long job, Catalog catalog, Shard shard, CopyScope scope) {
     Encoder out = new Encoder().number(EXTRACT).fixed(job).number(shard.store()).number(shard.id());
     return scope
         .encode(out.number(catalog.version()).number(catalog.lastCommit(shard.id())))
@@ -91,7 +91,7 @@ public final class ExtractService implements AutoCloseable {
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     if (in.natural() == LentFiles.READ) {
-      return Background.call(threads, () -> LentFiles.read(loans, in));
+      return BlockingWork.call(threads, () -> LentFiles.read(loans, in));
     }
     long id = in.fixed();
     if (!jobs.containsKey(id)
@@ -106,7 +106,7 @@ public final class ExtractService implements AutoCloseable {
 
   private Job begin(Decoder in) {
     Job job = new Job();
-    Background.call(threads, () -> extract(job, in))
+    BlockingWork.call(threads, () -> extract(job, in))
         .whenComplete(
             (offer, failure) -> {
               if (failure == null) {
@@ -123,7 +123,7 @@ public final class ExtractService implements AutoCloseable {
     int shard = in.natural();
     long version = in.number();
     long lastCommit = in.number();
-    Scope scope = Scope.decode(in);
+    CopyScope scope = CopyScope.decode(in);
     Extract wanted =
         new Extract(
             predicate -> scope.holds(store, predicate),

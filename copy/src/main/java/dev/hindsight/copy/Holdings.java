@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param wholly those of them that lag in every predicate
  * @param byPredicate the others, for each predicate that they lag in
  */
-record Holdings(Scope scope, long behind, long wholly, Map<Term, Long> byPredicate)
+record Holdings(CopyScope scope, long behind, long wholly, Map<Term, Long> byPredicate)
     implements Coverage {
-  static Coverage of(Scope scope, Map<Integer, Lag> lags) {
+  static Coverage of(CopyScope scope, Map<Integer, Lag> lags) {
     if (lags.isEmpty()) {
       return scope;
     }

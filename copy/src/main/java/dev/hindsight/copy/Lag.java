@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Term;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.commit.protocol.SegmentFile;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -9,6 +8,7 @@ import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.SegmentFile;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Folders;
-import dev.hindsight.storage.Change;
 import dev.hindsight.storage.Extract;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,9 +27,9 @@ final class LoadFiles {
   /** Files that no commit has used by then are taken to be those of a load that failed. */
   private static final long KEPT_NANOS = TimeUnit.MINUTES.toNanos(15);
 
-  private record Fetch(Path folder, CompletableFuture<Change> files, long startNanos) {}
+  private record Fetch(Path folder, CompletableFuture<ShardChange> files, long startNanos) {}
 
-  private final Scope scope;
+  private final CopyScope scope;
   private final Path folder;
   private final ReplicaClient replicas;
   private final Executor threads;
@@ -37,7 +37,7 @@ final class LoadFiles {
   /** By the first file of the load in a store. */
   private final Map<SegmentFile, Fetch> fetches = new ConcurrentHashMap<>();
 
-  LoadFiles(Scope scope, Path folder, ReplicaClient replicas, Executor threads) {
+  LoadFiles(CopyScope scope, Path folder, ReplicaClient replicas, Executor threads) {
     this.scope = scope;
     this.folder = folder;
     this.replicas = replicas;
@@ -52,10 +52,10 @@ final class LoadFiles {
   }
 
   /** The segments of one store's batches as a change, or null if they are not here yet. */
-  @Nullable Change fetched(List<ShardBatch> batches) {
+  @Nullable ShardChange fetched(List<ShardBatch> batches) {
     SegmentFile key = keyOf(batches);
     if (key == null) {
-      return Change.NONE;
+      return ShardChange.NONE;
     }
     Fetch fetch = fetches.get(key);
     return fetch != null && fetch.files.state() == Future.State.SUCCESS
@@ -70,11 +70,11 @@ final class LoadFiles {
   }
 
   /** Their change, fetching them first if need be. */
-  CompletableFuture<Change> fetch(
+  CompletableFuture<ShardChange> fetch(
       Layout layout, int store, List<ShardBatch> batches, Runnable checkCancelled) {
     SegmentFile key = keyOf(batches);
     if (key == null) {
-      return CompletableFuture.completedFuture(Change.NONE);
+      return CompletableFuture.completedFuture(ShardChange.NONE);
     }
     return fetches.compute(
             key,
@@ -85,14 +85,14 @@ final class LoadFiles {
               Path own = folder.resolve("load-" + UUID.randomUUID());
               return new Fetch(
                   own,
-                  Background.call(
+                  BlockingWork.call(
                       threads, () -> download(layout, store, batches, own, checkCancelled)),
                   System.nanoTime());
             })
         .files;
   }
 
-  private Change download(
+  private ShardChange download(
       Layout layout, int store, List<ShardBatch> batches, Path into, Runnable checkCancelled)
       throws IOException {
     Files.createDirectory(into);
@@ -100,8 +100,9 @@ final class LoadFiles {
       Extract wanted =
           new Extract(predicate -> scope.holds(store, predicate), _ -> true, checkCancelled);
       List<List<Path>> combined = new ArrayList<>();
-      for (Function<Batch, List<SegmentFile>> side :
-          List.<Function<Batch, List<SegmentFile>>>of(Batch::subtracted, Batch::added)) {
+      for (Function<WritePart, List<SegmentFile>> side :
+          List.<Function<WritePart, List<SegmentFile>>>of(
+              WritePart::subtracted, WritePart::added)) {
         List<Path> files = new ArrayList<>();
         for (ShardBatch part : batches) {
           for (SegmentFile file : side.apply(part.batch())) {
@@ -114,7 +115,7 @@ final class LoadFiles {
           Files.delete(file);
         }
       }
-      return Change.NONE.withSegments(combined.getFirst(), combined.getLast());
+      return ShardChange.NONE.withSegments(combined.getFirst(), combined.getLast());
     } catch (IOException | RuntimeException failure) {
       Folders.delete(into);
       throw failure;
@@ -141,7 +142,7 @@ final class LoadFiles {
   private void drop(SegmentFile key) {
     Fetch fetch = fetches.remove(key);
     if (fetch != null) {
-      Background.delete(threads, fetch.folder);
+      BlockingWork.delete(threads, fetch.folder);
     }
   }
 

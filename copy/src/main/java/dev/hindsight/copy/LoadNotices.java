@@ -1,11 +1,11 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.CopyHolders;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.CopyHolders;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -73,7 +73,11 @@ final class PeerCopies {
    * Null if this gateway should build the copy itself. It blocks.
    */
   @Nullable Position borrow(
-      Scope scope, List<String> holders, long expectedBytes, Path target, Runnable checkCancelled)
+      CopyScope scope,
+      List<String> holders,
+      long expectedBytes,
+      Path target,
+      Runnable checkCancelled)
       throws IOException {
     byte[] request = scope.encode(new Encoder().number(BORROW)).toBytes();
     List<String> builders =

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.SegmentFile;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,6 +13,9 @@ import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ final class ReplicaClient {
   List<Path> extract(
       Catalog catalog,
       Shard shard,
-      Scope scope,
+      CopyScope scope,
       Path folder,
       LongConsumer checkSize,
       Runnable checkCancelled)

@@ -6,19 +6,19 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.CopyHolders;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.ServingCopy;
-import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.CopyHolders;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,10 +61,10 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
    * @param building the scope of the copy that is being built, if one is
    */
   public record Status(
-      Scope scope,
+      CopyScope scope,
       long bytes,
       long lagging,
-      @Nullable Scope building,
+      @Nullable CopyScope building,
       String reason,
       long builds) {}
 
@@ -74,24 +74,24 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   }
 
   /** A copy, and what works on it. */
-  private record Kept(Copy copy, Base base, CatchUp catchUp) {}
+  private record Kept(Copy copy, Base base, CopyCatchUp catchUp) {}
 
   private final LedgerClient ledger;
   private final CopySettings settings;
-  private final Placement placement;
+  private final ScopeAssigner placement;
   private final Path folder;
   private final ReplicaClient replicas;
   private final PeerCopies peers;
   private final LoadNotices notices;
   private final Sizes sizes = new Sizes();
-  private final ExecutorService threads = Background.threads("copy");
+  private final ExecutorService threads = BlockingWork.threads("copy");
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("copies").factory());
 
   private volatile @Nullable Kept current;
   private volatile @Nullable Kept next;
-  private volatile Placement.@Nullable Assignment assigned;
+  private volatile ScopeAssigner.@Nullable Assignment assigned;
   private volatile boolean asked;
   private volatile boolean wanted;
   private volatile long builds;
@@ -110,7 +110,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       LedgerClient ledger,
       List<String> gateways,
       CopySettings settings,
-      Placement placement,
+      ScopeAssigner placement,
       Path folder) {
     this.ledger = ledger;
     this.settings = settings;
@@ -132,7 +132,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       LedgerClient ledger,
       List<String> gateways,
       CopySettings settings,
-      Placement placement,
+      ScopeAssigner placement,
       Path folder) {
     ServingCopies copies =
         new ServingCopies(network, ledger, gateways, settings, placement, folder);
@@ -158,9 +158,9 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   public Status status() {
     Kept serving = current;
     Kept building = next;
-    Placement.Assignment share = assigned;
+    ScopeAssigner.Assignment share = assigned;
     return new Status(
-        serving == null ? Scope.NOTHING : serving.copy.scope,
+        serving == null ? CopyScope.NOTHING : serving.copy.scope,
         serving == null ? 0 : serving.copy.bytes(),
         serving == null ? 0 : serving.copy.lagging(),
         building == null ? null : building.copy.scope,
@@ -288,7 +288,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     if (catalog == null) {
       return;
     }
-    Placement.Assignment share = placement.assign(catalog, sizes);
+    ScopeAssigner.Assignment share = placement.assign(catalog, sizes);
     assigned = share;
     Kept serving = current;
     Kept building = next;
@@ -296,7 +296,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       if (!building.copy.scope.equals(share.scope())) {
         building.copy.end("its scope has changed");
       }
-    } else if (share.scope().equals(Scope.NOTHING)) {
+    } else if (share.scope().equals(CopyScope.NOTHING)) {
       if (serving != null) {
         retire(serving);
       }
@@ -319,7 +319,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     }
   }
 
-  private synchronized Kept begin(Scope scope, Path own) {
+  private synchronized Kept begin(CopyScope scope, Path own) {
     Copy copy =
         new Copy(
             scope,
@@ -328,7 +328,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
             requireNonNull(heard),
             () -> timer.execute(this::catchUp));
     Base base = new Base(copy, ledger, replicas, new Memory(), threads);
-    Kept kept = new Kept(copy, base, new CatchUp(copy, base, replicas, threads));
+    Kept kept = new Kept(copy, base, new CopyCatchUp(copy, base, replicas, threads));
     next = kept;
     return kept;
   }
@@ -378,7 +378,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     if (store != null) {
       store.close();
     }
-    Background.delete(kept.copy.folder);
+    BlockingWork.delete(kept.copy.folder);
   }
 
   private final class Memory implements Base.Room {
@@ -388,7 +388,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     }
 
     @Override
-    public void measured(Catalog catalog, Scope scope, int store, long bytes) {
+    public void measured(Catalog catalog, CopyScope scope, int store, long bytes) {
       sizes.measured(catalog, scope, store, bytes);
     }
 
@@ -411,8 +411,8 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     return switch (in.natural()) {
-      case LentFiles.READ -> Background.call(threads, () -> peers.read(in));
-      case PeerCopies.BORROW -> Background.call(threads, () -> lend(Scope.decode(in)));
+      case LentFiles.READ -> BlockingWork.call(threads, () -> peers.read(in));
+      case PeerCopies.BORROW -> BlockingWork.call(threads, () -> lend(CopyScope.decode(in)));
       case LoadNotices.EXPECT ->
           expect(ShardBatch.decode(in.bytes()))
               .handle((_, _) -> new byte[0])
@@ -422,7 +422,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   }
 
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
-  private byte[] lend(Scope scope) throws IOException {
+  private byte[] lend(CopyScope scope) throws IOException {
     asked = true;
     Kept building = next;
     if (building != null && building.copy.scope.equals(scope) && !lastBuildFailed) {
@@ -434,7 +434,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
       return peers.lend(serving.copy);
     }
     // The borrower may have heard of a new placement before this gateway's next review.
-    Placement.Assignment share = placement.assign(catalog, sizes);
+    ScopeAssigner.Assignment share = placement.assign(catalog, sizes);
     boolean coming = !lastBuildFailed && (!wanted || share.scope().equals(scope));
     return (coming ? PeerCopies.Answer.LATER : PeerCopies.Answer.NO).encode().toBytes();
   }
@@ -452,7 +452,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
         if (!own.isEmpty()
             && (kept.copy.scope.anyStores() & store.mask()) != 0
             && kept.base.mayFollow(load)) {
-          CompletableFuture<Change> files =
+          CompletableFuture<ShardChange> files =
               kept.copy.loads.fetch(catalog.layout(), store.id(), own, kept.copy::checkOpen);
           if (kept == current) {
             waits.add(files.thenAcceptAsync(requireNonNull(kept.copy.store())::prepare, threads));

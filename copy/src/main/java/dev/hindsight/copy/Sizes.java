@@ -60,7 +60,7 @@ public final class Sizes {
   private final Map<Integer, Measure> lastBuild = new HashMap<>();
 
   private double merging = USUAL_MERGING;
-  private Scope measuredScope = Scope.NOTHING;
+  private CopyScope measuredScope = CopyScope.NOTHING;
   private boolean merged;
 
   /** For one predicate of one store, before any has been measured. */
@@ -72,22 +72,22 @@ public final class Sizes {
         + (literals ? BYTES_PER_LITERAL : BYTES_PER_OTHER_OBJECT) * counts.objects().distinct();
   }
 
-  public static long bytes(Catalog catalog, Scope scope, IntFunction<Measure> measures) {
+  public static long bytes(Catalog catalog, CopyScope scope, IntFunction<Measure> measures) {
     return catalog.layout().stores().stream()
         .mapToLong(store -> bytes(catalog, scope, store.id(), measures.apply(store.id())))
         .sum();
   }
 
-  public static long bytes(Catalog catalog, Scope scope, int store, Measure measure) {
+  public static long bytes(Catalog catalog, CopyScope scope, int store, Measure measure) {
     return (long) measure.bytes(estimate(catalog, scope, store));
   }
 
-  public synchronized long bytes(Catalog catalog, Scope scope) {
+  public synchronized long bytes(Catalog catalog, CopyScope scope) {
     return bytes(catalog, scope, this::measure);
   }
 
   /** The scope that was last built from extracts. */
-  public synchronized Scope measuredScope() {
+  public synchronized CopyScope measuredScope() {
     return measuredScope;
   }
 
@@ -120,7 +120,7 @@ public final class Sizes {
   }
 
   /** Learns from the size of a scope's part of a store. */
-  synchronized void measured(Catalog catalog, Scope scope, int store, long bytes) {
+  synchronized void measured(Catalog catalog, CopyScope scope, int store, long bytes) {
     if (!scope.equals(measuredScope)) {
       measuredScope = scope;
       lastBuild.clear();
@@ -129,7 +129,7 @@ public final class Sizes {
     lastBuild.put(store, new Measure(estimate(catalog, scope, store), (double) bytes));
   }
 
-  private static double estimate(Catalog catalog, Scope scope, int store) {
+  private static double estimate(Catalog catalog, CopyScope scope, int store) {
     Collection<Term> predicates =
         scope.holds(store, null) ? catalog.summary().predicates() : scope.predicates().keySet();
     return predicates.stream()

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.commit.Writer;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -23,6 +22,7 @@ import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -48,7 +48,7 @@ final class CopyCluster implements AutoCloseable {
     final Writer writer;
     private boolean deaf;
 
-    private Holder(String name, CopySettings settings, Placement placement) {
+    private Holder(String name, CopySettings settings, ScopeAssigner placement) {
       Network network = networks.start(name);
       ledger = keep(RemoteLedger.connect(network, HUB));
       LedgerClient muffled =
@@ -154,14 +154,14 @@ final class CopyCluster implements AutoCloseable {
   }
 
   Holder holder(String name, CopySettings settings) {
-    return new Holder(name, settings, Placement.everything(settings, GATEWAYS));
+    return new Holder(name, settings, ScopeAssigner.everything(settings, GATEWAYS));
   }
 
-  Holder holder(String name, Scope scope) {
+  Holder holder(String name, CopyScope scope) {
     return new Holder(
         name,
         SETTINGS,
-        (_, _) -> new Placement.Assignment(scope, List.of(name), "the test says so"));
+        (_, _) -> new ScopeAssigner.Assignment(scope, List.of(name), "the test says so"));
   }
 
   /** The quads of a predicate that a state shows. */

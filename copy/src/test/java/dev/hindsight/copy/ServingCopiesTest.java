@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.commit.Write;
-import dev.hindsight.commit.protocol.ShardBatch;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +63,7 @@ class ServingCopiesTest {
   void wholeAndPartialCopiesAreExactThroughEveryKindOfChange() {
     CopyCluster.Holder whole = cluster.holder("first", CopyCluster.SETTINGS);
     CopyCluster.Holder partial =
-        cluster.holder("second", new Scope(0, Map.of(P, A | B, PREDICATES.get(1), B)));
+        cluster.holder("second", new CopyScope(0, Map.of(P, A | B, PREDICATES.get(1), B)));
     write(whole, List.of(), List.of(), draw(LOADED));
     for (int step = 0; step < Integer.getInteger("steps", 60); step++) {
       if (step % 20 == 15) {

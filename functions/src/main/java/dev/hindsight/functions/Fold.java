@@ -36,12 +36,12 @@ interface Fold {
       case MIN -> new Extreme(true);
       case MAX, SAMPLE -> new Extreme(false);
       case GROUP_CONCAT -> new Concatenation(aggregate.separator());
-      case STDEV_SAMP -> new Statistics.Spread(true, true);
-      case STDEV_POP -> new Statistics.Spread(false, true);
-      case VAR_SAMP -> new Statistics.Spread(true, false);
-      case VAR_POP -> new Statistics.Spread(false, false);
-      case MEDIAN -> new Statistics.Typical(true);
-      case MODE -> new Statistics.Typical(false);
+      case STDEV_SAMP -> new StatisticalFolds.Spread(true, true);
+      case STDEV_POP -> new StatisticalFolds.Spread(false, true);
+      case VAR_SAMP -> new StatisticalFolds.Spread(true, false);
+      case VAR_POP -> new StatisticalFolds.Spread(false, false);
+      case MEDIAN -> new StatisticalFolds.Typical(true);
+      case MODE -> new StatisticalFolds.Typical(false);
       case COUNT -> new Count();
     };
   }

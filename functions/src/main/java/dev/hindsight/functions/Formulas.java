@@ -162,7 +162,7 @@ final class Formulas {
     }
     return row -> {
       Term value = in[0].term(row);
-      Members members = row.scope().local(listed, () -> new Members(listed.apply(row)));
+      InList members = row.scope().local(listed, () -> new InList(listed.apply(row)));
       return value == null ? null : Comparisons.isAmong(value, members.candidates(value));
     };
   }

@@ -1,7 +1,6 @@
 package dev.hindsight.gateway;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.commit.Writer;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
@@ -37,6 +36,7 @@ import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.Writer;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;

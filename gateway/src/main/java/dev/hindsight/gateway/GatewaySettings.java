@@ -2,7 +2,7 @@ package dev.hindsight.gateway;
 
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.gateway.access.Policy;
-import dev.hindsight.gateway.access.Secrets;
+import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.http.HttpsFiles;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -31,10 +31,10 @@ public record GatewaySettings(
     Policy policy,
     CopySettings copies) {
   public static String newToken() {
-    return Secrets.create();
+    return TokenSecrets.create();
   }
 
   public static String hashToken(String token) {
-    return Secrets.hash(token);
+    return TokenSecrets.hash(token);
   }
 }

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 final class Controls {
   private final Decisions decisions;
   private final Guard guard;
-  private final Peers peers;
+  private final PeerNews peers;
 
-  Controls(Decisions decisions, Guard guard, Peers peers) {
+  Controls(Decisions decisions, Guard guard, PeerNews peers) {
     this.peers = peers;
     this.decisions = decisions;
     this.guard = guard;

@@ -43,7 +43,7 @@ final class Execution {
 
   private final QueryEngine engine;
   private final Selector selector;
-  private final Recorder recorder;
+  private final SampleBuffer recorder;
   private final Cell cell;
   private final Selection selection;
   private final Query query;
@@ -61,7 +61,7 @@ final class Execution {
   Execution(
       QueryEngine engine,
       Selector selector,
-      Recorder recorder,
+      SampleBuffer recorder,
       Cell cell,
       Selection selection,
       Query query) {
@@ -100,7 +100,7 @@ final class Execution {
         finished(run, spent.micros(), System.nanoTime() - start);
         return run.withWork(spent);
       }
-      report(Fold.whole(Sample.Kind.FAILURE, cell, plan, query, run, 0), 0, null);
+      report(RunTotals.whole(Sample.Kind.FAILURE, cell, plan, query, run, 0), 0, null);
       plan = selector.prepare(cell, requireNonNull(next));
       source = PlanSource.REPLANNED;
     }
@@ -129,7 +129,15 @@ final class Execution {
           failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;
       recorder.whole(
           new Observation(
-              cell, selection, Fold.failure(cell, plan, query), query, 0, false, 0, null, gaveUp));
+              cell,
+              selection,
+              RunTotals.failure(cell, plan, query),
+              query,
+              0,
+              false,
+              0,
+              null,
+              gaveUp));
       // What the baseline can answer must not fail because another plan needs more memory.
       if (failure.code() != ErrorCode.MEMORY_LIMIT
           || plan.id().equals(selection.baseline().id())
@@ -173,7 +181,10 @@ final class Execution {
     if (plan == selection.plan()) {
       recorder.finished(cell, selection, query, run, nanos);
     } else {
-      report(Fold.whole(Sample.Kind.OUTLIER, cell, plan, query, run, nanos), spent, plan.choices());
+      report(
+          RunTotals.whole(Sample.Kind.OUTLIER, cell, plan, query, run, nanos),
+          spent,
+          plan.choices());
     }
   }
 

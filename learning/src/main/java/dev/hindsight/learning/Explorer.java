@@ -57,10 +57,10 @@ final class Explorer {
 
   private record Result(Contest contest, boolean slow) {}
 
-  private final Laboratory laboratory;
+  private final TrialRunner laboratory;
   private final Selector selector;
   private final Guard guard;
-  private final Turns turns;
+  private final SearchOrder turns;
   private final Set<Cell> waiting = new HashSet<>();
   private double purseMicros = FULL_PURSE_MICROS;
   private int running;
@@ -68,7 +68,7 @@ final class Explorer {
   /** How many may run at once. Only searches that keep winning may make users feel them. */
   private int width = MAX_RUNNING;
 
-  Explorer(Laboratory laboratory, Selector selector, Guard guard, Turns turns) {
+  Explorer(TrialRunner laboratory, Selector selector, Guard guard, SearchOrder turns) {
     this.turns = turns;
     this.laboratory = laboratory;
     this.selector = selector;
@@ -146,10 +146,11 @@ final class Explorer {
       return;
     }
     PreparedPlan challenger = selector.prepare(cell, candidate);
-    List<Panel.Recent> panel = cell.study.panel.shuffled();
+    List<QuerySample.Recent> panel = cell.study.panel.shuffled();
     // Set aside until it ends, or many heavy searches could start on the same money.
     double stake =
-        Math.min(Trial.BUDGET_MICROS, panel.stream().mapToDouble(Panel.Recent::micros).sum() / 2);
+        Math.min(
+            Trial.BUDGET_MICROS, panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
     purseMicros -= stake;
     running++;
     cell.study.onTrial = true;
@@ -178,31 +179,32 @@ final class Explorer {
   }
 
   /** A narrow winner may yet be slower than the baseline, so it is timed before anyone runs it. */
-  private CompletableFuture<Laboratory.Outcome<Result>> vet(
-      Cell cell, Selection selection, PreparedPlan challenger, Laboratory.Outcome<Contest> tried) {
+  private CompletableFuture<TrialRunner.Outcome<Result>> vet(
+      Cell cell, Selection selection, PreparedPlan challenger, TrialRunner.Outcome<Contest> tried) {
     Contest contest = tried.result();
     if (contest == null
         || !contest.isWon()
         || challenger.id().equals(selection.baseline().id())
         || isClearWin(cell, selection, contest)) {
       return CompletableFuture.completedFuture(
-          new Laboratory.Outcome<>(
+          new TrialRunner.Outcome<>(
               contest == null ? null : new Result(contest, false), tried.spentMicros()));
     }
     if (cell.study.panel.size() < LEAST_QUERIES_TO_ENTER) {
-      return CompletableFuture.completedFuture(new Laboratory.Outcome<>(null, tried.spentMicros()));
+      return CompletableFuture.completedFuture(
+          new TrialRunner.Outcome<>(null, tried.spentMicros()));
     }
     List<Trial.Bout> bouts =
         Trial.Bout.all(cell, selection, challenger, cell.study.panel.shuffled());
     return laboratory
-        .run(cell, trial -> trial.duel(Duel.forEntry(), bouts))
+        .run(cell, trial -> trial.duel(PlanComparison.forEntry(), bouts))
         .thenApply(
             timed -> {
-              Duel duel = timed.result();
-              return new Laboratory.Outcome<>(
+              PlanComparison duel = timed.result();
+              return new TrialRunner.Outcome<>(
                   duel == null || !duel.isBorneOut()
                       ? null
-                      : new Result(contest, duel.verdict() != Duel.Verdict.HOLDS),
+                      : new Result(contest, duel.verdict() != PlanComparison.Verdict.HOLDS),
                   tried.spentMicros() + timed.spentMicros());
             });
   }
@@ -254,7 +256,7 @@ final class Explorer {
     if (result.slow()) {
       cell.study.reject(
           challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == Panel.SIZE) {
+    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == QuerySample.SIZE) {
       cell.study.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }

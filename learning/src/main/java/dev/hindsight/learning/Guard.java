@@ -39,11 +39,11 @@ final class Guard {
 
   private record Leased(String shape, long key, String plan) {}
 
-  private final Peers peers;
+  private final PeerNews peers;
   private final Function<String, @Nullable KnownShape> shapes;
   private final Decisions decisions;
   private final Selector selector;
-  private final Laboratory laboratory;
+  private final TrialRunner laboratory;
   private final LogClient log;
   private final Set<Cell> waiting = new HashSet<>();
 
@@ -59,11 +59,11 @@ final class Guard {
   private long lapses;
 
   Guard(
-      Peers peers,
+      PeerNews peers,
       Function<String, @Nullable KnownShape> shapes,
       Decisions decisions,
       Selector selector,
-      Laboratory laboratory,
+      TrialRunner laboratory,
       LogClient log) {
     this.peers = peers;
     this.shapes = shapes;
@@ -213,7 +213,7 @@ final class Guard {
     }
     Study study = cell.study;
     boolean doubted = study.lease.isDoubted();
-    Duel duel = doubted ? Duel.forRevocation() : Duel.forRenewal();
+    PlanComparison duel = doubted ? PlanComparison.forRevocation() : PlanComparison.forRenewal();
     List<Trial.Bout> bouts =
         tried.size() > 1
             ? draw(List.copyOf(tried.keySet()), duel.maxTurns())
@@ -274,19 +274,19 @@ final class Guard {
   }
 
   private void judge(
-      Cell cell, PreparedPlan plan, Laboratory.Outcome<Duel> outcome, boolean decisive) {
-    Duel duel = outcome.result();
+      Cell cell, PreparedPlan plan, TrialRunner.Outcome<PlanComparison> outcome, boolean decisive) {
+    PlanComparison duel = outcome.result();
     if (duel == null || isInconclusive(cell, duel)) {
       long now = System.nanoTime();
       cell.study.lease.postpone(now);
       if (outcome.spentMicros() < CHEAP_TRIAL_MICROS && !cell.study.lease.hasLapsed(now)) {
         waiting.add(cell); // A rare shape's lease would lapse before its next query.
       }
-    } else if (duel.verdict() == Duel.Verdict.FAILS && !decisive) {
+    } else if (duel.verdict() == PlanComparison.Verdict.FAILS && !decisive) {
       doubts++;
       cell.study.lease.doubt(System.nanoTime());
       waiting.add(cell); // A rare shape must not wait for its next query.
-    } else if (duel.verdict() == Duel.Verdict.FAILS) {
+    } else if (duel.verdict() == PlanComparison.Verdict.FAILS) {
       revocations++;
       String verdict =
           "was slower than the baseline in most of " + duel.timedPairs() + " paired trials";
@@ -305,9 +305,9 @@ final class Guard {
   }
 
   /** A stall must not end a plan. One that is only in reserve may lose by work. */
-  private static boolean isInconclusive(Cell cell, Duel duel) {
-    return duel.verdict() == Duel.Verdict.UNDECIDED
-        || (duel.verdict() == Duel.Verdict.FAILS
+  private static boolean isInconclusive(Cell cell, PlanComparison duel) {
+    return duel.verdict() == PlanComparison.Verdict.UNDECIDED
+        || (duel.verdict() == PlanComparison.Verdict.FAILS
             && !duel.isBorneOut()
             && cell.selected().isLearned());
   }

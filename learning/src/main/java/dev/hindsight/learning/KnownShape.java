@@ -24,7 +24,7 @@ final class KnownShape {
   final Map<Long, Cell> cells = new ConcurrentHashMap<>();
 
   /** Owned by the learning thread. */
-  final Traffic traffic = new Traffic();
+  final ShapeTraffic traffic = new ShapeTraffic();
 
   private volatile int weighedCells;
 

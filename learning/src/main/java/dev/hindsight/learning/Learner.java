@@ -67,22 +67,22 @@ public final class Learner implements QueryRunner, AutoCloseable {
           .<String, KnownShape>weigher((_, shape) -> shape.weigh())
           .executor(Runnable::run)
           .build();
-  private final List<Recorder> recorders = new CopyOnWriteArrayList<>();
+  private final List<SampleBuffer> recorders = new CopyOnWriteArrayList<>();
 
   @SuppressWarnings("ThreadLocalUsage") // One for each learner, which lives as long as its threads.
-  private final ThreadLocal<Recorder> recorder = ThreadLocal.withInitial(this::newRecorder);
+  private final ThreadLocal<SampleBuffer> recorder = ThreadLocal.withInitial(this::newRecorder);
 
   private final Decisions decisions = new Decisions();
   private final QueryEngine engine;
   private final LogClient log;
   private final Selector selector;
-  private final Laboratory laboratory;
+  private final TrialRunner laboratory;
   private final Guard guard;
   private final Explorer explorer;
-  private final Intake intake;
+  private final SampleIntake intake;
   private final Controls controls;
-  private final Peers peers;
-  private final Turns turns;
+  private final PeerNews peers;
+  private final SearchOrder turns;
 
   /** Many gateways each call less often, so that planners get about as many calls as from few. */
   private final int ticksPerExchange;
@@ -100,17 +100,17 @@ public final class Learner implements QueryRunner, AutoCloseable {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
     selector = new Selector(decisions, log::fanOuts, planning);
-    laboratory = new Laboratory(engine, loops, snapshots, thread, log);
+    laboratory = new TrialRunner(engine, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
-    peers = new Peers(network, gateways);
+    peers = new PeerNews(network, gateways);
     guard =
         new Guard(
             peers, shapes.policy()::getIfPresentQuietly, decisions, selector, laboratory, log);
-    turns = new Turns(peers);
+    turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
-    intake = new Intake(log, decisions, explorer, guard);
+    intake = new SampleIntake(log, decisions, explorer, guard);
     controls = new Controls(decisions, guard, peers);
   }
 
@@ -225,7 +225,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** Searches for the best plans for about this long, and compares the ones in use with them. */
   public Map<String, Object> regret(int seconds) {
     return Fiber.await(
-        ask(() -> new Regret(laboratory, selector, shapes.asMap().values(), seconds).start()));
+        ask(
+            () ->
+                new BestPlanSearch(laboratory, selector, shapes.asMap().values(), seconds)
+                    .start()));
   }
 
   /** Values by Prometheus name, a moment old. Names that end in {@code _total} are counters. */
@@ -278,8 +281,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
             thread));
   }
 
-  private Recorder newRecorder() {
-    Recorder created = new Recorder();
+  private SampleBuffer newRecorder() {
+    SampleBuffer created = new SampleBuffer();
     recorders.add(created);
     return created;
   }
@@ -291,7 +294,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
     return CompletableFuture.supplyAsync(
         () -> {
-          Peers.News news = peers.hear(message);
+          PeerNews.News news = peers.hear(message);
           news.decisions().forEach(decision -> guard.hear(decision, true));
           news.searches().forEach(search -> turns.hear(search, System.nanoTime()));
           return new byte[0];
@@ -316,7 +319,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   private void drain(boolean foldsToo) {
     List<Observation> observations = new ArrayList<>();
-    for (Recorder each : recorders) {
+    for (SampleBuffer each : recorders) {
       observations.addAll(each.takeWhole());
       if (foldsToo) {
         each.takeFolds().forEach(fold -> observations.add(fold.observation()));
@@ -330,14 +333,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
     LogClient.Counts counts = log.counts();
     values.put(
         "hindsight_samples_produced_total",
-        laboratory.runs() + recorders.stream().mapToLong(Recorder::produced).sum());
+        laboratory.runs() + recorders.stream().mapToLong(SampleBuffer::produced).sum());
     values.put("hindsight_samples_logged_total", counts.logged());
     values.put(
         "hindsight_samples_shed_total",
-        counts.shed() + recorders.stream().mapToLong(Recorder::shed).sum());
+        counts.shed() + recorders.stream().mapToLong(SampleBuffer::shed).sum());
     values.put(
         "hindsight_samples_shed_whole_total",
-        counts.shedWhole() + recorders.stream().mapToLong(Recorder::shedWhole).sum());
+        counts.shedWhole() + recorders.stream().mapToLong(SampleBuffer::shedWhole).sum());
     values.put("hindsight_learning_cpu_seconds_total", Explorer.threadMicros() / 1e6);
     values.put("hindsight_samples_waiting", counts.waiting());
     values.put("hindsight_trial_runs_total", laboratory.runs());

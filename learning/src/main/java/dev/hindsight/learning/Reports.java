@@ -132,8 +132,8 @@ final class Reports {
   }
 
   private static Map<String, Object> summary(KnownShape shape, Decisions decisions) {
-    Traffic traffic = shape.traffic;
-    List<Traffic.Period> periods = traffic.periods();
+    ShapeTraffic traffic = shape.traffic;
+    List<ShapeTraffic.Period> periods = traffic.periods();
     return object(
         "id", shape.id,
         "patterns",
@@ -192,7 +192,7 @@ final class Reports {
         "reason", decision.reason());
   }
 
-  private static Map<String, Object> period(Traffic.Period period) {
+  private static Map<String, Object> period(ShapeTraffic.Period period) {
     return object(
         "time",
         Instant.ofEpochMilli(period.startMillis()).toString(),

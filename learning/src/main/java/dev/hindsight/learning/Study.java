@@ -15,14 +15,14 @@ final class Study {
 
   ClassHistory history = new ClassHistory();
 
-  final Panel panel = new Panel();
+  final QuerySample panel = new QuerySample();
   final Lease lease = new Lease();
 
   /** Why each plan that lost a trial lost it, by its id. */
   final LinkedHashMap<Long, String> verdicts = new LinkedHashMap<>();
 
   /** The runs that finished in the last trial. */
-  List<Panel.Recent> measured = List.of();
+  List<QuerySample.Recent> measured = List.of();
 
   /** A plan that rescued a run. It is tried first. */
   @Nullable Choices suggestion;
@@ -74,7 +74,7 @@ final class Study {
   }
 
   /** Counts another gateway's search as one of this gateway's. */
-  void follow(Search search) {
+  void follow(SearchProgress search) {
     misses = search.misses();
     lastSearchMicros = search.micros();
     microsSinceSearch = 0;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Sample;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
@@ -35,9 +35,9 @@ final class Trial {
   }
 
   /** One query of a duel, and the class whose plans it sets against each other. */
-  record Bout(Cell cell, Selection selection, PreparedPlan learned, Panel.Recent recent) {
+  record Bout(Cell cell, Selection selection, PreparedPlan learned, QuerySample.Recent recent) {
     static List<Bout> all(
-        Cell cell, Selection selection, PreparedPlan learned, List<Panel.Recent> queries) {
+        Cell cell, Selection selection, PreparedPlan learned, List<QuerySample.Recent> queries) {
       return queries.stream().map(recent -> new Bout(cell, selection, learned, recent)).toList();
     }
   }
@@ -46,7 +46,7 @@ final class Trial {
   private final Cell cell;
   private final Catalog snapshot;
   private final List<Sample> samples = new ArrayList<>();
-  private final List<Panel.Recent> measured = new ArrayList<>();
+  private final List<QuerySample.Recent> measured = new ArrayList<>();
   private final double budgetMicros;
   private final Deadline deadline;
   private double spentMicros;
@@ -64,11 +64,11 @@ final class Trial {
    * incumbent runs only where a user's query has not already shown what it needs. A run whose work
    * a stall added to ends the contest with the pairs that it has.
    */
-  Contest challenge(PreparedPlan challenger, Selection selection, List<Panel.Recent> panel) {
+  Contest challenge(PreparedPlan challenger, Selection selection, List<QuerySample.Recent> panel) {
     PreparedPlan incumbent = selection.plan();
     Contest contest =
-        new Contest(panel.stream().mapToDouble(Panel.Recent::micros).average().orElse(0));
-    for (Panel.Recent recent : panel) {
+        new Contest(panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0));
+    for (QuerySample.Recent recent : panel) {
       double needed = recent.micros();
       if (!recent.plan().equals(incumbent.id())) {
         Run theirs = run(incumbent, recent, Math.max(needed, selection.forecast().budget()));
@@ -94,11 +94,13 @@ final class Trial {
   }
 
   /** Times learned plans against their baselines, on these queries in turn. */
-  Duel duel(Duel duel, List<Bout> bouts) {
+  PlanComparison duel(PlanComparison duel, List<Bout> bouts) {
     long lastNanos = 0;
-    for (int turn = 0; turn < duel.maxTurns() && duel.verdict() == Duel.Verdict.UNDECIDED; turn++) {
+    for (int turn = 0;
+        turn < duel.maxTurns() && duel.verdict() == PlanComparison.Verdict.UNDECIDED;
+        turn++) {
       Bout bout = bouts.get(turn % bouts.size());
-      Panel.Recent recent = bout.recent();
+      QuerySample.Recent recent = bout.recent();
       if (spentMicros + recent.micros() > budgetMicros) {
         duel.endEarly();
         break;
@@ -126,13 +128,17 @@ final class Trial {
     return duel;
   }
 
-  Run run(PreparedPlan plan, Panel.Recent recent, double cutOffMicros) {
+  Run run(PreparedPlan plan, QuerySample.Recent recent, double cutOffMicros) {
     return run(cell, plan, recent, cutOffMicros, 0);
   }
 
   /** It is cut off once it has passed both the work and the time. */
   private Run run(
-      Cell owner, PreparedPlan plan, Panel.Recent recent, double cutOffMicros, long leastNanos) {
+      Cell owner,
+      PreparedPlan plan,
+      QuerySample.Recent recent,
+      double cutOffMicros,
+      long leastNanos) {
     Query query = inPlace(owner, recent.query().replay(snapshot, deadline));
     owner.replaying = query;
     double leftMicros = budgetMicros - spentMicros;
@@ -149,9 +155,9 @@ final class Trial {
             ResultSink.DISCARD);
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();
-    samples.add(Fold.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
+    samples.add(RunTotals.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
     if (stats.finished() && !stats.detoured()) {
-      measured.add(new Panel.Recent(recent.query(), plan.id(), run.micros()));
+      measured.add(new QuerySample.Recent(recent.query(), plan.id(), run.micros()));
     }
     return run;
   }
@@ -176,7 +182,7 @@ final class Trial {
   }
 
   /** What each run that finished needed. */
-  List<Panel.Recent> measured() {
+  List<QuerySample.Recent> measured() {
     return measured;
   }
 
@@ -188,7 +194,7 @@ final class Trial {
     return spentMicros >= budgetMicros;
   }
 
-  private static void score(Duel duel, Run ours, Run theirs) {
+  private static void score(PlanComparison duel, Run ours, Run theirs) {
     boolean timed = isTimed(ours, theirs);
     if (theirs.stats().finished()) {
       duel.add(

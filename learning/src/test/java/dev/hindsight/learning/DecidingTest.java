@@ -40,7 +40,7 @@ class DecidingTest {
   private final Map<String, KnownShape> shapes = new HashMap<>();
   private TestFederation stores;
   private QueryEngine engine;
-  private Laboratory laboratory;
+  private TrialRunner laboratory;
   private Selector selector;
   private Guard guard;
   private Explorer explorer;
@@ -61,15 +61,17 @@ class DecidingTest {
     LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
     selector = new Selector(decisions, log::fanOuts, Runnable::run);
     laboratory =
-        new Laboratory(
+        new TrialRunner(
             engine,
             stores.loops(),
             () -> CompletableFuture.completedFuture(stores.catalog()),
             tasks::add,
             log);
     guard =
-        new Guard(new Peers(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
-    explorer = new Explorer(laboratory, selector, guard, new Turns(new Peers(stores, List.of())));
+        new Guard(
+            new PeerNews(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
+    explorer =
+        new Explorer(laboratory, selector, guard, new SearchOrder(new PeerNews(stores, List.of())));
   }
 
   @AfterEach
@@ -179,7 +181,7 @@ class DecidingTest {
     prepare();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
     Execution execution =
-        new Execution(engine, selector, new Recorder(), cell, cell.selected(), query);
+        new Execution(engine, selector, new SampleBuffer(), cell, cell.selected(), query);
     TestFederation.Rows rows = new TestFederation.Rows();
 
     Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(rows)));
@@ -214,8 +216,8 @@ class DecidingTest {
   /** As if a panel's worth of queries had run on it, each with this much work. */
   private void select(Selection selection, double micros) {
     cell.selection.set(selection);
-    for (; cell.study.queries < Panel.SIZE; cell.study.queries++) {
-      cell.study.panel.offer(new Panel.Recent(query, selection.plan().id(), micros), 1, 1, 0);
+    for (; cell.study.queries < QuerySample.SIZE; cell.study.queries++) {
+      cell.study.panel.offer(new QuerySample.Recent(query, selection.plan().id(), micros), 1, 1, 0);
     }
   }
 

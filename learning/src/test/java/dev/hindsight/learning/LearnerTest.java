@@ -12,9 +12,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
@@ -296,7 +296,7 @@ class LearnerTest {
   }
 
   private void tell(Decision decision) {
-    byte[] news = new Peers.News(List.of(decision), List.of()).toMessage(false);
+    byte[] news = new PeerNews.News(List.of(decision), List.of()).toMessage(false);
     Fiber.await(networks.start("g1").call("g0", Service.GUARD, news, 60_000));
   }
 

@@ -53,8 +53,8 @@ class LeaseTest {
   @Test
   void aLeaseWonOnTheOldestEvidenceEndsWellWithinAMinuteOfIt() {
     Lease lease = new Lease();
-    lease.renew(Panel.LATEST_NANOS);
-    for (long now = Panel.LATEST_NANOS; now <= 50 * SECOND; now += SECOND) {
+    lease.renew(QuerySample.LATEST_NANOS);
+    for (long now = QuerySample.LATEST_NANOS; now <= 50 * SECOND; now += SECOND) {
       lease.onTraffic(now, 1);
     }
     assertTrue(lease.hasLapsed(50 * SECOND));

@@ -9,7 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Deadline;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
@@ -75,7 +75,7 @@ class TrialTest {
   @Test
   void aSearchOnHeavyQueriesStopsAtItsBudgetWithNoVerdict() {
     Trial trial = trial(BUDGET_MICROS);
-    List<Panel.Recent> panel = Collections.nCopies(Panel.SIZE, recent(1e9));
+    List<QuerySample.Recent> panel = Collections.nCopies(QuerySample.SIZE, recent(1e9));
 
     Contest contest = inFiber(() -> trial.challenge(selection.plan(), selection, panel)).join();
 
@@ -90,9 +90,9 @@ class TrialTest {
     List<Trial.Bout> bouts =
         Trial.Bout.all(cell, selection, selection.plan(), List.of(recent(BUDGET_MICROS / 2)));
 
-    Duel duel = inFiber(() -> trial.duel(Duel.forRevocation(), bouts)).join();
+    PlanComparison duel = inFiber(() -> trial.duel(PlanComparison.forRevocation(), bouts)).join();
 
-    assertEquals(Duel.Verdict.UNDECIDED, duel.verdict());
+    assertEquals(PlanComparison.Verdict.UNDECIDED, duel.verdict());
     assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
   }
 
@@ -131,8 +131,8 @@ class TrialTest {
     assertEquals(List.of(), onCopy.samples());
   }
 
-  private Panel.Recent recent(double micros) {
-    return new Panel.Recent(query, selection.plan().id(), micros);
+  private QuerySample.Recent recent(double micros) {
+    return new QuerySample.Recent(query, selection.plan().id(), micros);
   }
 
   private Trial trial(double budgetMicros) {

@@ -3,8 +3,8 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Members;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.wire.Address;
@@ -182,7 +182,7 @@ final class LedgerLoad {
         _ ->
             holders.forEach(
                 holder -> writer.submitPatiently(new Command.Applied(holder, fresh.get()))));
-    Members members = new Members(own, NAMES);
+    MemberCalls members = new MemberCalls(own, NAMES);
     long termBefore = term(members);
     AtomicInteger turn = new AtomicInteger();
     clients.forEach(LedgerClient::snapshot);
@@ -273,14 +273,14 @@ final class LedgerLoad {
     }
   }
 
-  private static long term(Members members) {
+  private static long term(MemberCalls members) {
     return members.statuses(NAMES, false, 10_000).stream()
         .mapToLong(MemberStatus::term)
         .max()
         .orElse(-1);
   }
 
-  private void disturb(Members members, String signal, boolean leader) throws Exception {
+  private void disturb(MemberCalls members, String signal, boolean leader) throws Exception {
     List<MemberStatus> statuses = List.of();
     while (statuses.stream()
             .filter(status -> status.trusted() && !status.leader().isEmpty())

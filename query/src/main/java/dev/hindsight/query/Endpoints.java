@@ -3,7 +3,7 @@ package dev.hindsight.query;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Deadline;
+import dev.hindsight.operators.Deadline;
 import java.util.List;
 import java.util.Map;
 

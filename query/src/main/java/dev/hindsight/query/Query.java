@@ -4,8 +4,8 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Deadline;
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.plan.Outline;
 import org.jspecify.annotations.Nullable;
 

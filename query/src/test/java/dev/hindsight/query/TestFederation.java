@@ -15,8 +15,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.Deadline;
-import dev.hindsight.engine.fragment.FragmentService;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
@@ -28,7 +28,7 @@ import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
@@ -146,11 +146,11 @@ public final class TestFederation implements Network, AutoCloseable {
                 .get(shard.id())
                 .apply(
                     catalog.version(),
-                    Change.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
+                    ShardChange.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
     List<Quad> all = List.copyOf(quads);
     merged.apply(
         catalog.version(),
-        Change.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
+        ShardChange.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
     listeners.forEach(listener -> listener.accept(record, catalog));
   }
 

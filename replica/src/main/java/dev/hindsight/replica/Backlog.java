@@ -1,9 +1,9 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Backlog {
   private static final int MAX_WANTED = 1_024;
 
   private final ShardDisk disk;
-  private final Map<WriteId, Batch> batches = new HashMap<>();
+  private final Map<WriteId, WritePart> batches = new HashMap<>();
   private final TreeMap<Long, Link> linksByPrevious = new TreeMap<>();
   private long bytes;
   private long applied;
@@ -55,14 +55,14 @@ final class Backlog {
     newest = Math.max(newest, commit);
   }
 
-  void hold(WriteId id, Batch batch) {
+  void hold(WriteId id, WritePart batch) {
     if (batches.putIfAbsent(id, batch) == null) {
       bytes += batch.weight();
     }
   }
 
   /** Notes a commit, and its batch if that came along. */
-  void learn(Link link, @Nullable Batch batch) {
+  void learn(Link link, @Nullable WritePart batch) {
     if (link.version() <= applied) {
       drop(link.id());
       return;
@@ -84,7 +84,7 @@ final class Backlog {
   /** The commit that directly follows the last one applied, if all of it is here. */
   @Nullable Commit next() {
     Link link = linksByPrevious.get(applied);
-    Batch batch = link == null ? null : batches.get(link.id());
+    WritePart batch = link == null ? null : batches.get(link.id());
     return link == null || batch == null ? null : new Commit(link, batch);
   }
 
@@ -102,7 +102,7 @@ final class Backlog {
     List<LogEntry.Staged> found = new ArrayList<>();
     long weight = 0;
     for (WriteId id : ids) {
-      Batch batch = batches.get(id);
+      WritePart batch = batches.get(id);
       if (batch != null && weight < Pulled.FULL_BYTES) {
         found.add(new LogEntry.Staged(id, batch));
         weight += batch.weight();
@@ -140,7 +140,7 @@ final class Backlog {
   }
 
   private boolean forget(WriteId id) {
-    Batch batch = batches.remove(id);
+    WritePart batch = batches.remove(id);
     bytes -= batch == null ? 0 : batch.weight();
     return batch != null;
   }

@@ -1,14 +1,14 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.List;
 
 /** A committed batch and its place in its shard's order. */
-public record Commit(Link link, Batch batch) {
+public record Commit(Link link, WritePart batch) {
   void encode(Encoder out) {
     ReplicaRequest.encodeLink(out, link);
     batch.encode(out);
@@ -20,6 +20,6 @@ public record Commit(Link link, Batch batch) {
   }
 
   static Commit decode(Decoder in) {
-    return new Commit(ReplicaRequest.decodeLink(in), Batch.decode(in));
+    return new Commit(ReplicaRequest.decodeLink(in), WritePart.decode(in));
   }
 }

@@ -1,13 +1,13 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +116,7 @@ final class DataFolders implements AutoCloseable {
   }
 
   /** See {@link ShardDisk#copy}. */
-  void copy(Peers peers, String node, int source, long leastVersion) throws IOException {
+  void copy(PeerFiles peers, String node, int source, long leastVersion) throws IOException {
     Loans.Offer offer =
         Loans.Offer.decode(peers.ask(node, source, new ReplicaRequest.Borrow(leastVersion)));
     LOG.info(

@@ -2,11 +2,11 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

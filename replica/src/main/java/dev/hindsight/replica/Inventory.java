@@ -3,8 +3,6 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -14,6 +12,8 @@ import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -61,7 +61,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
     Set<WriteId> sought = new HashSet<>(survey.writes());
     List<Link> recent = new ArrayList<>();
     Deque<Command.UsedKey> keys = new ArrayDeque<>();
-    Map<WriteId, Batch> staged = new HashMap<>();
+    Map<WriteId, WritePart> staged = new HashMap<>();
     disk.readLog(
         entry -> {
           entry.updateStaged(staged);
@@ -87,7 +87,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
     if (survey.contents()) {
       inventory.add(disk.view(applied));
       for (WriteId id : survey.writes()) {
-        Batch batch = staged.get(id);
+        WritePart batch = staged.get(id);
         if (batch != null) {
           disk.preview(batch, inventory::add);
         }

@@ -1,14 +1,14 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.SegmentFile;
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.Timers;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,17 +2,17 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.storage.Change;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
   private final Path folder;
-  private final Peers peers;
+  private final PeerFiles peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
   private final SegmentShelf shelf;
@@ -47,7 +47,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
 
-  private Map<WriteId, Batch> staged = new HashMap<>();
+  private Map<WriteId, WritePart> staged = new HashMap<>();
   private volatile long lastLoadVersion;
   private volatile boolean awaitsLoad;
   private int rounds;
@@ -56,7 +56,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   LocalShard(Path folder, Shard shard, Network network) throws IOException {
 
     this.folder = folder;
-    peers = new Peers(network);
+    peers = new PeerFiles(network);
     shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
     data = new DataFolders(folder, shard, failure::complete);
@@ -80,7 +80,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
   }
 
-  private boolean hasFiles(Batch batch) {
+  private boolean hasFiles(WritePart batch) {
     try {
       shelf.obtain(batch.files(), List.of());
       return true;
@@ -89,7 +89,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
   }
 
-  private void pin(WriteId id, Batch batch) {
+  private void pin(WriteId id, WritePart batch) {
     if (batch.hasFiles()) {
       shelf.pin(id, batch.files());
     }
@@ -114,14 +114,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public Map<WriteId, Batch> takeStaged() {
-    Map<WriteId, Batch> taken = staged;
+  public Map<WriteId, WritePart> takeStaged() {
+    Map<WriteId, WritePart> taken = staged;
     staged = Map.of();
     return taken;
   }
 
   @Override
-  public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
+  public CompletableFuture<Void> stage(WriteId id, WritePart batch, List<String> nodes) {
     if (!batch.hasFiles()) {
       return log.append(new LogEntry.Staged(id, batch));
     }
@@ -131,7 +131,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   /** The slow part of a load. After its commit, every query on the shard would wait for it. */
-  private void prepare(Batch batch, List<String> nodes) throws IOException {
+  private void prepare(WritePart batch, List<String> nodes) throws IOException {
     shelf.obtain(batch.files(), nodes);
     store().prepare(changeOf(batch));
   }
@@ -141,7 +141,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return awaitsLoad;
   }
 
-  private CompletableFuture<Void> logStaged(WriteId id, Batch batch) {
+  private CompletableFuture<Void> logStaged(WriteId id, WritePart batch) {
     CompletableFuture<Void> held = log.append(new LogEntry.Staged(id, batch));
     log.sync();
     return held;
@@ -155,7 +155,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> apply(Commit commit, List<String> nodes) {
-    Batch batch = commit.batch();
+    WritePart batch = commit.batch();
     if (!batch.hasFiles() && batch.change().length <= INLINE_BYTES && !log.isFull()) {
       Decoded small = decode(batch);
       if (!small.bulk) {
@@ -200,15 +200,15 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     awaitsLoad = false;
   }
 
-  private Change changeOf(Batch batch) {
+  private ShardChange changeOf(WritePart batch) {
     return decode(batch).change;
   }
 
-  private record Decoded(Change change, boolean bulk) {}
+  private record Decoded(ShardChange change, boolean bulk) {}
 
-  private Decoded decode(Batch batch) {
+  private Decoded decode(WritePart batch) {
     Decoder in = new Decoder(batch.change());
-    Change change = Change.decode(in);
+    ShardChange change = ShardChange.decode(in);
     if (batch.hasFiles()) {
       change =
           change.withSegments(
@@ -273,7 +273,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   /** Shows what a staged batch inserts, unless its files are not all here. It blocks. */
-  void preview(Batch batch, Consumer<ShardView> reader) throws IOException {
+  void preview(WritePart batch, Consumer<ShardView> reader) throws IOException {
     if (!hasFiles(batch)) {
       return;
     }

@@ -1,15 +1,15 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.Map;
 
 /** A record of the staging log: a tag and the fields in order. */
 sealed interface LogEntry {
-  record Staged(WriteId id, Batch batch) implements LogEntry {}
+  record Staged(WriteId id, WritePart batch) implements LogEntry {}
 
   /** It repeats the batch, so that a shard's history reads in one pass. */
   record Applied(Commit commit) implements LogEntry {}
@@ -17,9 +17,9 @@ sealed interface LogEntry {
   record Dropped(WriteId id) implements LogEntry {}
 
   /** Plays this entry on the batches that are staged and neither applied nor dropped. */
-  default void updateStaged(Map<WriteId, Batch> staged) {
+  default void updateStaged(Map<WriteId, WritePart> staged) {
     switch (this) {
-      case Staged(WriteId id, Batch batch) -> staged.put(id, batch);
+      case Staged(WriteId id, WritePart batch) -> staged.put(id, batch);
       case Applied(Commit commit) -> staged.remove(commit.link().id());
       case Dropped(WriteId id) -> staged.remove(id);
     }
@@ -29,7 +29,7 @@ sealed interface LogEntry {
   default byte[] encode() {
     Encoder out = new Encoder(256);
     switch (this) {
-      case Staged(WriteId id, Batch batch) -> {
+      case Staged(WriteId id, WritePart batch) -> {
         id.encode(out.number(3));
         batch.encode(out);
       }
@@ -42,10 +42,10 @@ sealed interface LogEntry {
   static LogEntry decode(byte[] payload) {
     Decoder in = new Decoder(payload);
     return switch (in.natural()) {
-      case 0 -> new Staged(WriteId.decode(in), Batch.decode("", in));
-      case 1 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), Batch.decode("", in)));
+      case 0 -> new Staged(WriteId.decode(in), WritePart.decode("", in));
+      case 1 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decode("", in)));
       case 2 -> new Dropped(WriteId.decode(in));
-      case 3 -> new Staged(WriteId.decode(in), Batch.decode(in));
+      case 3 -> new Staged(WriteId.decode(in), WritePart.decode(in));
       case 4 -> new Applied(Commit.decode(in));
       default -> throw Decoder.malformed("unknown kind of log record");
     };

@@ -35,7 +35,7 @@ final class LogParts implements AutoCloseable {
 
   private record Position(long part, int offset) {}
 
-  private record Stored(Part part, LogFile file) {}
+  private record Stored(Part part, StagingFile file) {}
 
   private final Path folder;
   private final TreeMap<Long, Stored> parts = new TreeMap<>();
@@ -58,8 +58,8 @@ final class LogParts implements AutoCloseable {
         if (name.matches("\\d{12}\\.log")) {
           lastNumber = Long.parseLong(name.substring(0, 12));
           Part part = new Part(lastNumber);
-          LogFile file =
-              LogFile.replay(
+          StagingFile file =
+              StagingFile.replay(
                   path,
                   (offset, payload) -> {
                     LogEntry entry = LogEntry.decode(payload);
@@ -82,7 +82,8 @@ final class LogParts implements AutoCloseable {
     writing = null;
     if (target == null || target.file().length() >= PART_BYTES) {
       Part part = new Part(++lastNumber);
-      target = new Stored(part, LogFile.create(folder.resolve("%012d.log".formatted(part.number))));
+      target =
+          new Stored(part, StagingFile.create(folder.resolve("%012d.log".formatted(part.number))));
       parts.put(part.number, target);
     }
     int offset = target.file().length();
@@ -98,7 +99,7 @@ final class LogParts implements AutoCloseable {
     writing = target;
     for (Encoded encoded : entries) {
       note(target.part(), offset, encoded.entry());
-      offset += LogFile.framedLength(encoded.payload());
+      offset += StagingFile.framedLength(encoded.payload());
     }
   }
 

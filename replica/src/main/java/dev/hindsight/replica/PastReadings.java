@@ -1,8 +1,6 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -10,6 +8,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +30,7 @@ record Pulled(long applied, List<Commit> commits, List<LogEntry.Staged> staged) 
     Decoder in = new Decoder(reply);
     Pulled pulled = new Pulled(in.number(), in.list(Commit::decode), new ArrayList<>());
     while (in.hasMore()) {
-      pulled.staged.add(new LogEntry.Staged(WriteId.decode(in), Batch.decode(in)));
+      pulled.staged.add(new LogEntry.Staged(WriteId.decode(in), WritePart.decode(in)));
     }
     return pulled;
   }

@@ -2,12 +2,12 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -50,7 +50,7 @@ final class Replica {
   private final ShardDisk disk;
   private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
   private final Backlog backlog;
-  private final CatchUp catchUp;
+  private final ShardCatchUp catchUp;
   private final SharedSyncs syncs;
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
@@ -83,7 +83,7 @@ final class Replica {
     appliedAtStart = disk.applied();
     backlog = new Backlog(disk);
     syncs = new SharedSyncs(disk, world.timers(), serial);
-    catchUp = new CatchUp(world, layout, shard, disk, backlog, serial, this::publish);
+    catchUp = new ShardCatchUp(world, layout, shard, disk, backlog, serial, this::publish);
   }
 
   void start() {

@@ -1,8 +1,6 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -13,6 +11,8 @@ import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.SegmentFile;
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,7 +35,7 @@ final class SegmentShelf {
 
   private final Path folder;
   private final int shard;
-  private final Peers peers;
+  private final PeerFiles peers;
   private final Map<Long, Long> expiryByLoad = new ConcurrentHashMap<>();
   private final Map<WriteId, List<SegmentFile>> pins = new ConcurrentHashMap<>();
   private final Set<SegmentFile> checked = ConcurrentHashMap.newKeySet();
@@ -43,7 +43,7 @@ final class SegmentShelf {
   /** Held while fetching, so that a file is fetched once, and while deleting. */
   private final Lock upkeep = new ReentrantLock();
 
-  SegmentShelf(Path folder, int shard, Peers peers) throws IOException {
+  SegmentShelf(Path folder, int shard, PeerFiles peers) throws IOException {
     this.folder = Folders.create(folder);
     this.shard = shard;
     this.peers = peers;

@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +15,13 @@ interface ShardDisk {
   long applied();
 
   /** Hands over, once, the batches that were staged when the disk was opened. */
-  Map<WriteId, Batch> takeStaged();
+  Map<WriteId, WritePart> takeStaged();
 
   /**
    * Completes once the batch and its files are durable; one without files waits for the next {@link
    * #sync}. Missing files come from the peers.
    */
-  CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> peers);
+  CompletableFuture<Void> stage(WriteId id, WritePart batch, List<String> peers);
 
   void drop(WriteId id);
 

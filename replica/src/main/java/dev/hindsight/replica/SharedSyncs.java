@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.commit.protocol.ReplicaRequest;
-import dev.hindsight.commit.protocol.Timers;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.Timers;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -6,10 +6,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.Committer;
-import dev.hindsight.commit.Write;
-import dev.hindsight.commit.protocol.Batch;
-import dev.hindsight.commit.protocol.ReplicaRequest;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -26,6 +22,10 @@ import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.replica.Simulator.Host;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.Committer;
+import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -259,7 +259,7 @@ final class SimulatedCluster {
     Map<Term, Long> versions = new HashMap<>();
     for (Commit commit : disk.data) {
       Term subject =
-          dev.hindsight.storage.Change.decode(new Decoder(commit.batch().change()))
+          dev.hindsight.storage.ShardChange.decode(new Decoder(commit.batch().change()))
               .inserts()
               .getFirst()
               .subject();
@@ -294,7 +294,7 @@ final class SimulatedCluster {
       return CompletableFuture.failedFuture(new HindsightException(ErrorCode.NOT_READY, "busy"));
     }
     if (without == Rule.LINKS_BETWEEN_COMMITS
-        && request instanceof ReplicaRequest.Notice(Link link, Batch batch)) {
+        && request instanceof ReplicaRequest.Notice(Link link, WritePart batch)) {
       Link unlinked = new Link(link.version(), node.disk.applied(), link.id());
       return ReplicaServer.handle(node.replica, new ReplicaRequest.Notice(unlinked, batch));
     }

@@ -1,9 +1,9 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
-import dev.hindsight.commit.protocol.Batch;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ final class SimulatedDisk implements ShardDisk {
   private final Simulator.Host host;
   private final Platter platter;
   private final Function<String, SimulatedDisk> peers;
-  private final Map<WriteId, Batch> staged = new HashMap<>();
+  private final Map<WriteId, WritePart> staged = new HashMap<>();
   private final List<LogEntry> unsynced = new ArrayList<>();
   private CompletableFuture<Void> nextSync = new CompletableFuture<>();
   int copies;
@@ -60,7 +60,7 @@ final class SimulatedDisk implements ShardDisk {
   void compact() {
     write();
     flush();
-    Map<WriteId, Batch> open = new LinkedHashMap<>();
+    Map<WriteId, WritePart> open = new LinkedHashMap<>();
     platter.log().forEach(entry -> entry.updateStaged(open));
     platter.log().clear();
     open.forEach((id, batch) -> platter.log().add(new LogEntry.Staged(id, batch)));
@@ -90,12 +90,12 @@ final class SimulatedDisk implements ShardDisk {
   }
 
   @Override
-  public Map<WriteId, Batch> takeStaged() {
+  public Map<WriteId, WritePart> takeStaged() {
     return staged;
   }
 
   @Override
-  public CompletableFuture<Void> stage(WriteId id, Batch batch, List<String> nodes) {
+  public CompletableFuture<Void> stage(WriteId id, WritePart batch, List<String> nodes) {
     unsynced.add(new LogEntry.Staged(id, batch));
     return nextSync;
   }

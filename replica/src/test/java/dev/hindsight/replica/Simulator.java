@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.commit.protocol.Timers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.writer.protocol.Timers;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;

@@ -11,14 +11,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.commit.BulkLoad;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

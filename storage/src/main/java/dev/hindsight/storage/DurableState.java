@@ -16,13 +16,14 @@ import java.util.stream.Stream;
  */
 final class DurableState {
   private final Path directory;
-  private final Timeline timeline;
+  private final ReadableVersions timeline;
   private final Residence residence;
   private final Object flushing = new Object();
   private volatile List<Segment> segments;
   private volatile long version;
 
-  DurableState(Path directory, Timeline timeline, List<Segment> segments, Residence residence) {
+  DurableState(
+      Path directory, ReadableVersions timeline, List<Segment> segments, Residence residence) {
     this.residence = residence;
     this.directory = directory;
     this.timeline = timeline;

@@ -51,7 +51,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
           layers.add(flushed.getLast());
         }
       }
-      Numbering terms =
+      TermNumbering terms =
           stack.terms.rebuilt(
               Stream.concat(stack.terms.list().stream(), flushed.stream()).toList());
       try {

@@ -21,7 +21,7 @@ final class Generation {
   final Stack sealed;
   final Delta delta;
 
-  private final Link deltaLink;
+  private final LayerLink deltaLink;
   private final AtomicInteger holders = new AtomicInteger(1);
 
   /** The delta's commits whose terms are linked. Writing this publishes them. */
@@ -33,7 +33,7 @@ final class Generation {
   /** Seals some more layers on a stack, under an empty delta. The caller is the one holder. */
   static Generation sealing(
       long version, Stack below, List<? extends Layer> more, int deltaEntries) {
-    Numbering terms =
+    TermNumbering terms =
         below.terms.rebuilt(
             Stream.concat(below.terms.list().stream(), more.stream()).distinct().toList());
     try {
@@ -49,7 +49,7 @@ final class Generation {
     this.sealed = sealed;
     this.delta = delta;
     Layer recent = delta.at(Long.MAX_VALUE, commits);
-    deltaLink = Link.of(sealed.terms, recent, delta.termCapacity());
+    deltaLink = LayerLink.of(sealed.terms, recent, delta.termCapacity());
     newest = stackWith(recent);
     published = commits;
     sealed.terms.retain();
@@ -101,7 +101,7 @@ final class Generation {
 
   private final class View implements ShardView {
     private final Stack stack;
-    private final Numbering terms;
+    private final TermNumbering terms;
     private final Slice scratch = new Slice();
     private final @Nullable GraphFilter readable;
     private boolean closed;

@@ -9,13 +9,13 @@ import java.util.function.Predicate;
 final class GraphFilter implements IntPredicate {
   private static final int REMEMBERED = 64;
 
-  private final Numbering terms;
+  private final TermNumbering terms;
   private final Predicate<Term> test;
 
   /** Ids, negated for graphs that failed. */
   private final int[] answers = new int[REMEMBERED];
 
-  GraphFilter(Numbering terms, Predicate<Term> test) {
+  GraphFilter(TermNumbering terms, Predicate<Term> test) {
     this.terms = terms;
     this.test = test;
   }

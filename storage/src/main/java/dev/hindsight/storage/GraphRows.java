@@ -31,7 +31,8 @@ final class GraphRows extends Layer.Rows {
   }
 
   /** Null unless that is quicker than a scan that has just been sought. Graphs are given by id. */
-  static @Nullable GraphRows insteadOf(Layer.Rows scan, Segment segment, Link link, int[] graphs) {
+  static @Nullable GraphRows insteadOf(
+      Layer.Rows scan, Segment segment, LayerLink link, int[] graphs) {
     if (segment.graphOrdinals.length < LEAST_GRAPHS
         || segment.rowCount > Math.min(MOST_INDEXED_ROWS, Integer.MAX_VALUE)) {
       return null;

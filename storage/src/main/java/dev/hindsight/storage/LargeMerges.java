@@ -47,7 +47,7 @@ final class LargeMerges {
    *
    * @param checkCancelled throws to end the wait
    */
-  static void awaitRoomFor(Change load, Runnable checkCancelled) throws IOException {
+  static void awaitRoomFor(ShardChange load, Runnable checkCancelled) throws IOException {
     long bytes =
         Stream.concat(load.subtractedSegments().stream(), load.addedSegments().stream())
             .mapToLong(file -> file.toFile().length())

@@ -13,7 +13,7 @@ public record LoadStatistics(
   public static final LoadStatistics EMPTY = new LoadStatistics(0, Set.of(), Map.of());
 
   /** One predicate. A triple that went into two segments counts twice. */
-  public record PredicateStatistics(long triples, Degrees subjects, Degrees objects) {
+  public record PredicateStatistics(long triples, DegreeList subjects, DegreeList objects) {
     private PredicateStatistics brief() {
       return new PredicateStatistics(triples, subjects.brief(), objects.brief());
     }

@@ -41,7 +41,7 @@ final class Maintenance {
 
   final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
 
-  private final Timeline timeline;
+  private final ReadableVersions timeline;
   private final DurableState durable;
   private final Residence residence;
   private final List<List<Segment>> merges = new ArrayList<>();
@@ -53,7 +53,7 @@ final class Maintenance {
   private long loads;
   private boolean settling;
 
-  Maintenance(Timeline timeline, DurableState durable, Residence residence) {
+  Maintenance(ReadableVersions timeline, DurableState durable, Residence residence) {
     this.residence = residence;
     this.timeline = timeline;
     this.durable = durable;
@@ -88,7 +88,7 @@ final class Maintenance {
 
   private void start(Work work) {
     running++;
-    Background.THREADS.execute(() -> attempt(work));
+    StorageThreads.THREADS.execute(() -> attempt(work));
   }
 
   private @Nullable HindsightException attempt(Work work) {
@@ -168,7 +168,7 @@ final class Maintenance {
   synchronized void loaded() {
     long last = ++loads;
     settling = false;
-    CompletableFuture.delayedExecutor(SETTLED_SECONDS, TimeUnit.SECONDS, Background.THREADS)
+    CompletableFuture.delayedExecutor(SETTLED_SECONDS, TimeUnit.SECONDS, StorageThreads.THREADS)
         .execute(() -> settleAfter(last));
   }
 

@@ -30,7 +30,7 @@ final class PreparedLoads {
   }
 
   private record Key(List<Path> subtracted, List<Path> added) {
-    Key(Change change) {
+    Key(ShardChange change) {
       this(change.subtractedSegments(), change.addedSegments());
     }
 
@@ -40,25 +40,25 @@ final class PreparedLoads {
   }
 
   private final Path directory;
-  private final Timeline timeline;
+  private final ReadableVersions timeline;
   private final Residence residence;
   private final Map<Key, Load> loads = new ConcurrentHashMap<>();
 
   /** The load that each thread waits for, until some thread has prepared it. */
   private final Map<Thread, Key> waiting = new ConcurrentHashMap<>();
 
-  PreparedLoads(Path directory, Timeline timeline, Residence residence) {
+  PreparedLoads(Path directory, ReadableVersions timeline, Residence residence) {
     this.residence = residence;
     this.directory = directory;
     this.timeline = timeline;
   }
 
-  boolean isPrepared(Change change) {
+  boolean isPrepared(ShardChange change) {
     return !change.hasSegments() || loads.containsKey(new Key(change));
   }
 
   /** A failure changes nothing. */
-  void prepare(Change change) throws IOException {
+  void prepare(ShardChange change) throws IOException {
     if (isPrepared(change)) {
       return;
     }
@@ -91,7 +91,7 @@ final class PreparedLoads {
   }
 
   /** Hands over a change's segments, to be applied at once. */
-  Load take(Change change) throws IOException {
+  Load take(ShardChange change) throws IOException {
     Load load = change.hasSegments() ? null : Load.NONE;
     while (load == null) {
       prepare(change);

@@ -8,9 +8,9 @@ import java.util.BitSet;
 /** Unsorted quads, deletions and clears on their way to one segment. */
 final class QuadBuffer {
   /** A row sorts as one positive long: two ordinals and a tag. */
-  static final int TAG_BITS = Long.SIZE - 1 - 2 * TermOrder.ID_BITS;
+  static final int TAG_BITS = Long.SIZE - 1 - 2 * TermSorter.ID_BITS;
 
-  private static final int MAX_TERMS = TermOrder.ID_MASK - 4;
+  private static final int MAX_TERMS = TermSorter.ID_MASK - 4;
   private static final int MAX_GRAPHS = 1 << (TAG_BITS - 1);
   private static final int MAX_ROWS = 1 << 26;
 

@@ -5,28 +5,30 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * One change to the sealed layers of a {@link Timeline} that changes no version's content. The
- * linking that it needs is done on the caller's thread, while changes go on being applied.
+ * One change to the sealed layers of a {@link ReadableVersions} that changes no version's content.
+ * The linking that it needs is done on the caller's thread, while changes go on being applied.
  *
  * <p>A numbering has its segments first and its deltas last, so a flush links little. Any other
- * change may link for minutes, and is made under {@link Timeline#renumbering} so that it does so
- * once.
+ * change may link for minutes, and is made under {@link ReadableVersions#renumbering} so that it
+ * does so once.
  */
 final class Renumbering implements AutoCloseable {
-  private final Timeline timeline;
+  private final ReadableVersions timeline;
   private final UnaryOperator<List<Layer>> numbered;
   private final UnaryOperator<List<Layer>> stacked;
-  private Numbering draft = Numbering.EMPTY;
+  private TermNumbering draft = TermNumbering.EMPTY;
 
   private Renumbering(
-      Timeline timeline, UnaryOperator<List<Layer>> numbered, UnaryOperator<List<Layer>> stacked) {
+      ReadableVersions timeline,
+      UnaryOperator<List<Layer>> numbered,
+      UnaryOperator<List<Layer>> stacked) {
     this.timeline = timeline;
     this.numbered = numbered;
     this.stacked = stacked;
   }
 
   /** Numbers the terms of segments whose rows do not count yet. */
-  static Renumbering admitting(Timeline timeline, List<Segment> segments) {
+  static Renumbering admitting(ReadableVersions timeline, List<Segment> segments) {
     int place =
         (int) timeline.sealed().terms.list().stream().takeWhile(Segment.class::isInstance).count();
     return new Renumbering(
@@ -34,13 +36,14 @@ final class Renumbering implements AutoCloseable {
   }
 
   /** Forgets segments that were admitted, and whose rows never will count. */
-  static Renumbering dismissing(Timeline timeline, List<Segment> segments) {
+  static Renumbering dismissing(ReadableVersions timeline, List<Segment> segments) {
     return new Renumbering(
         timeline, layers -> spliced(layers, 0, segments, List.of()), layers -> layers);
   }
 
   /** Swaps a run of the stack for segments that mean the same, and may include some of it. */
-  static Renumbering replacing(Timeline timeline, List<? extends Layer> old, List<Segment> fresh) {
+  static Renumbering replacing(
+      ReadableVersions timeline, List<? extends Layer> old, List<Segment> fresh) {
     List<? extends Layer> leaving = old.stream().filter(layer -> !fresh.contains(layer)).toList();
     List<Segment> coming = fresh.stream().filter(segment -> !old.contains(segment)).toList();
     return new Renumbering(
@@ -74,7 +77,7 @@ final class Renumbering implements AutoCloseable {
   private Stack draft(Stack sealed) {
     List<Layer> wanted = numbered.apply(sealed.terms.list());
     boolean ahead = draft.sharedLayers(wanted) > sealed.terms.sharedLayers(wanted);
-    Numbering next = (ahead ? draft : sealed.terms).rebuilt(wanted);
+    TermNumbering next = (ahead ? draft : sealed.terms).rebuilt(wanted);
     close();
     draft = next;
     return Stack.of(draft, stacked.apply(sealed.list()));
@@ -97,6 +100,6 @@ final class Renumbering implements AutoCloseable {
   @Override
   public void close() {
     draft.release();
-    draft = Numbering.EMPTY;
+    draft = TermNumbering.EMPTY;
   }
 }

@@ -116,7 +116,7 @@ final class Segment implements Layer {
   public void release() {
     if (holders.decrementAndGet() == 0) {
       // Freeing a copy stops every thread briefly, and the last holder may be an event loop.
-      Background.THREADS.execute(file::close);
+      StorageThreads.THREADS.execute(file::close);
     }
   }
 

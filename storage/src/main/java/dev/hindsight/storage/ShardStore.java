@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardStore implements AutoCloseable {
 
-  private final Timeline timeline;
+  private final ReadableVersions timeline;
   private final DurableState durable;
   private final Maintenance maintenance;
   private final PreparedLoads loads;
 
   private ShardStore(Path directory, long version, List<Segment> segments, Residence residence) {
-    timeline = new Timeline(version, segments);
+    timeline = new ReadableVersions(version, segments);
     loads = new PreparedLoads(directory, timeline, residence);
     durable = new DurableState(directory, timeline, segments, residence);
     maintenance = new Maintenance(timeline, durable, residence);
@@ -123,7 +123,7 @@ public final class ShardStore implements AutoCloseable {
    * The files are checked and hard-linked, so they must be on the store's file system. If the
    * caller deletes its own names for them first, a scrub undoes this. A failure changes nothing.
    */
-  public void prepare(Change change) {
+  public void prepare(ShardChange change) {
     maintenance.checkInService();
     try {
       if (!loads.isPrepared(change)) {
@@ -135,7 +135,7 @@ public final class ShardStore implements AutoCloseable {
     }
   }
 
-  public boolean isPrepared(Change change) {
+  public boolean isPrepared(ShardChange change) {
     return loads.isPrepared(change);
   }
 
@@ -144,7 +144,7 @@ public final class ShardStore implements AutoCloseable {
    * #prepare preparing} it if need be. A small or prepared one touches no file, and waits only if
    * flushes are far behind.
    */
-  public void apply(long version, Change change) {
+  public void apply(long version, ShardChange change) {
     if (version <= timeline.applied()) {
       throw new IllegalArgumentException(
           "version %d is not above %d".formatted(version, timeline.applied()));

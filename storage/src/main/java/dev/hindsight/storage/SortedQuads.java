@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** A {@link QuadBuffer} in segment order, without repeats. */
 final class SortedQuads implements SegmentWriter.Content {
   private static final int VALUE_SHIFT = QuadBuffer.TAG_BITS;
-  private static final int KEY_SHIFT = VALUE_SHIFT + TermOrder.ID_BITS;
+  private static final int KEY_SHIFT = VALUE_SHIFT + TermSorter.ID_BITS;
   private static final int TAG_MASK = (1 << QuadBuffer.TAG_BITS) - 1;
 
   /** The rows of one predicate. */
@@ -37,7 +37,7 @@ final class SortedQuads implements SegmentWriter.Content {
   SortedQuads(QuadBuffer buffer) {
     terms = buffer.terms;
     hasDeletions = buffer.hasDeletions;
-    idsByOrdinal = TermOrder.of(terms);
+    idsByOrdinal = TermSorter.of(terms);
     ordinals = new int[idsByOrdinal.length];
     hashes = new long[ordinals.length];
     for (int ordinal = 1; ordinal < ordinals.length; ordinal++) {
@@ -98,7 +98,7 @@ final class SortedQuads implements SegmentWriter.Content {
   }
 
   private static int value(long row) {
-    return (int) (row >>> VALUE_SHIFT) & TermOrder.ID_MASK;
+    return (int) (row >>> VALUE_SHIFT) & TermSorter.ID_MASK;
   }
 
   private static int tag(long row) {
@@ -150,7 +150,7 @@ final class SortedQuads implements SegmentWriter.Content {
       terms.read(id, term);
       namespaces[ordinals[id]] = term.namespace();
     }
-    List<Degrees> subjects = runs.stream().map(run -> degrees(run, namespaces)).toList();
+    List<DegreeList> subjects = runs.stream().map(run -> degrees(run, namespaces)).toList();
     Path file = SegmentWriter.write(directory, this);
     turn(true);
     Map<Term, LoadStatistics.PredicateStatistics> predicates = new HashMap<>();
@@ -173,8 +173,8 @@ final class SortedQuads implements SegmentWriter.Content {
     return terms.term(idsByOrdinal[ordinal]);
   }
 
-  private Degrees degrees(Run run, int[] namespaces) {
-    Degrees.Collector degrees = new Degrees.Collector();
+  private DegreeList degrees(Run run, int[] namespaces) {
+    DegreeList.Collector degrees = new DegreeList.Collector();
     int start = run.from;
     for (int i = start + 1; i <= run.to; i++) {
       if (i == run.to || key(rows[i]) != key(rows[start])) {

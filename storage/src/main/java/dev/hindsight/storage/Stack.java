@@ -5,26 +5,26 @@ import java.util.List;
 
 /** The layers whose rows count, oldest first, and a numbering that covers them. Immutable. */
 final class Stack {
-  static final Stack EMPTY = of(Numbering.EMPTY, List.of());
+  static final Stack EMPTY = of(TermNumbering.EMPTY, List.of());
 
-  final Numbering terms;
+  final TermNumbering terms;
   final Layer[] layers;
-  final Link[] links;
+  final LayerLink[] links;
 
-  private Stack(Numbering terms, Layer[] layers, Link[] links) {
+  private Stack(TermNumbering terms, Layer[] layers, LayerLink[] links) {
     this.terms = terms;
     this.layers = layers;
     this.links = links;
   }
 
-  static Stack of(Numbering terms, List<Layer> layers) {
+  static Stack of(TermNumbering terms, List<Layer> layers) {
     return new Stack(
         terms,
         layers.toArray(Layer[]::new),
-        layers.stream().map(terms::linkOf).toArray(Link[]::new));
+        layers.stream().map(terms::linkOf).toArray(LayerLink[]::new));
   }
 
-  Stack plus(Layer layer, Link link) {
+  Stack plus(Layer layer, LayerLink link) {
     Stack taller =
         new Stack(
             terms.plus(layer, link),
@@ -61,7 +61,7 @@ final class Stack {
 
   /** What one layer's rows say of a quad. */
   Layer.Mention mention(int level, int subject, int predicate, int object, int graph) {
-    Link link = links[level];
+    LayerLink link = links[level];
     int ownSubject = link.ordinal(subject);
     int ownObject = ownSubject == 0 ? 0 : link.ordinal(object);
     int ownPredicate = ownObject == 0 ? 0 : link.ordinal(predicate);
@@ -82,7 +82,7 @@ final class Stack {
 
   /** Whether the layers below one level hold the quad that is the current row of another. */
   boolean holdsBelow(int below, int rowLevel, Layer.Rows row) {
-    Link link = links[rowLevel];
+    LayerLink link = links[rowLevel];
     int graph = link.id(row.graph);
     for (int level = below - 1; level >= 0; level--) {
       Layer.Mention mention =

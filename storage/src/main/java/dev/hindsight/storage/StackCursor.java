@@ -130,7 +130,7 @@ final class StackCursor implements ShardView.Cursor {
 
   /** Reads by graph in place of a scan, if that is quicker. Null if that shows there is no row. */
   private Layer.@Nullable Rows pick(int level, Layer.Rows scan, int[] wanted) {
-    Link link = stack.links[level];
+    LayerLink link = stack.links[level];
     GraphRows rows =
         stack.layers[level] instanceof Segment segment
             ? GraphRows.insteadOf(scan, segment, link, wanted)
@@ -150,7 +150,7 @@ final class StackCursor implements ShardView.Cursor {
 
   private Layer.@Nullable Rows seekLevel(
       int level, boolean aside, int subject, int predicate, int object) {
-    Link link = stack.links[level];
+    LayerLink link = stack.links[level];
     int ownPredicate =
         predicate == linkedPredicate
             ? ownPredicates[level]
@@ -262,7 +262,7 @@ final class StackCursor implements ShardView.Cursor {
             copying
                 ? rows.fill(subjects, predicates, objects, graphs, at, to)
                 : rows.fillTriples(subjects, predicates, objects, at, to);
-        Link link = stack.links[level];
+        LayerLink link = stack.links[level];
         link.translate(subjects, at, end);
         link.translate(predicates, at, end);
         link.translate(objects, at, end);
@@ -289,7 +289,7 @@ final class StackCursor implements ShardView.Cursor {
   /** Finds the current layer's next match. */
   private boolean advance() {
     int level = active[position];
-    Link link = stack.links[level];
+    LayerLink link = stack.links[level];
     Layer.Rows rows = rows(level, false);
     while (rows.advance()) {
       int rowGraph = link.id(rows.graph);
@@ -337,7 +337,7 @@ final class StackCursor implements ShardView.Cursor {
     for (int newer = position + 1; newer < activeCount; newer++) {
       int level = active[newer];
       if (standing[level]) {
-        Link link = stack.links[level];
+        LayerLink link = stack.links[level];
         Layer.Rows rows = rows(level, false);
         if (link.id(rows.object) == object
             && link.id(rows.subject) == subject
@@ -354,7 +354,7 @@ final class StackCursor implements ShardView.Cursor {
   /** A quick test that most rows fail: whether some newer layer knows both of a row's ends. */
   private boolean isContested(int subject, int object) {
     for (int newer = position + 1; newer < activeCount; newer++) {
-      Link link = stack.links[active[newer]];
+      LayerLink link = stack.links[active[newer]];
       if (link.mayHave(subject) && link.mayHave(object)) {
         return true;
       }
@@ -491,7 +491,7 @@ final class StackCursor implements ShardView.Cursor {
   private long hiddenMatches() {
     Set<Triple> mentioned = new HashSet<>();
     for (int newer = position + 1; newer < activeCount; newer++) {
-      Link link = stack.links[active[newer]];
+      LayerLink link = stack.links[active[newer]];
       for (Layer.Rows rows = seekAgain(newer); rows.advance(); ) {
         mentioned.add(
             new Triple(link.id(rows.subject), link.id(rows.predicate), link.id(rows.object)));

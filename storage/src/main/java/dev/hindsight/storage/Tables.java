@@ -55,7 +55,7 @@ final class Tables implements AutoCloseable {
   public void close() {
     if (arena != null) {
       // Freeing stops every thread briefly, and the caller may be an event loop.
-      Background.THREADS.execute(arena::close);
+      StorageThreads.THREADS.execute(arena::close);
     }
   }
 }

@@ -42,7 +42,7 @@ class CursorPauseTest {
       Quad twin = Quads.numbered(0);
       store.apply(
           1,
-          Change.of(
+          ShardChange.of(
                   List.of(),
                   List.of(),
                   List.of(

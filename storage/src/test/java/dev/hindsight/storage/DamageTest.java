@@ -35,7 +35,7 @@ class DamageTest {
     Path folder = scratch.resolve("shard");
     try (ShardStore store = ShardStore.open(folder)) {
       store.apply(1, Quads.loading(scratch, Quads.range(0, 9000)));
-      store.apply(2, Change.of(List.of(), Quads.range(0, 3), Quads.range(15_000, 15_010)));
+      store.apply(2, ShardChange.of(List.of(), Quads.range(0, 3), Quads.range(15_000, 15_010)));
       store.flush();
       store.awaitIdle();
     }
@@ -121,7 +121,7 @@ class DamageTest {
       assertCorrupt(store::scrub);
       assertEquals(ErrorCode.CORRUPT, store.failure().join().code());
       assertCorrupt(() -> store.view(2));
-      assertCorrupt(() -> store.apply(3, Change.NONE));
+      assertCorrupt(() -> store.apply(3, ShardChange.NONE));
     }
   }
 
@@ -179,7 +179,7 @@ class DamageTest {
       Term term = Term.iri("urn:late");
       long version = store.appliedVersion() + 1;
       store.apply(
-          version, Change.of(List.of(), List.of(), List.of(new Quad(term, term, term, term))));
+          version, ShardChange.of(List.of(), List.of(), List.of(new Quad(term, term, term, term))));
       Path obstacle = Files.createDirectory(folder.resolve(Manifest.DRAFT_NAME));
       List<Path> before = Folders.list(folder);
 
@@ -239,7 +239,7 @@ class DamageTest {
       Path sound = Quads.build(scratch, 1 << 20, Quads.range(0, 5)).files().getFirst();
       Path damaged = Quads.build(scratch, 1 << 20, Quads.range(5, 9)).files().getFirst();
       flip(damaged, 20);
-      Change change =
+      ShardChange change =
           Quads.inserting(Quads.range(9, 12)).withSegments(List.of(), List.of(sound, damaged));
       assertCorrupt(() -> store.apply(1, change));
       assertEquals(0, store.appliedVersion());
@@ -252,14 +252,14 @@ class DamageTest {
   @Test
   void aGarbledChangeDecodesOrIsRefused() {
     Encoder out = new Encoder();
-    Change.of(List.of(Quads.GRAPH), Quads.range(0, 3), Quads.range(2, 6)).encode(out);
+    ShardChange.of(List.of(Quads.GRAPH), Quads.range(0, 3), Quads.range(2, 6)).encode(out);
     for (int length = 0; length < out.size(); length++) {
       Decoder cut = new Decoder(out.array(), 0, length);
-      assertCorrupt(() -> Change.decode(cut));
+      assertCorrupt(() -> ShardChange.decode(cut));
       byte[] garbled = out.toBytes();
       garbled[length] ^= (byte) (1 << (length % 8));
       try {
-        Change.decode(new Decoder(garbled));
+        ShardChange.decode(new Decoder(garbled));
       } catch (HindsightException refused) {
         assertEquals(ErrorCode.CORRUPT, refused.code());
       }

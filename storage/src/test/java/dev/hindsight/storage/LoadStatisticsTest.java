@@ -42,7 +42,7 @@ class LoadStatisticsTest {
   }
 
   private static void assertDegrees(
-      List<Quad> quads, Function<Quad, Term> position, Degrees degrees, double error) {
+      List<Quad> quads, Function<Quad, Term> position, DegreeList degrees, double error) {
     Map<Term, Long> truth =
         quads.stream().collect(Collectors.groupingBy(position, Collectors.counting()));
     double squares = truth.values().stream().mapToDouble(degree -> (double) degree * degree).sum();
@@ -81,7 +81,7 @@ class LoadStatisticsTest {
     assertDegrees(quads, Quad::object, statistics.objects(), error);
     Term hub = Term.iri("http://b/1");
     assertEquals(
-        new Degrees.TermDegree(
+        new DegreeList.TermDegree(
             hub.hash(), quads.stream().filter(it -> it.object().equals(hub)).count()),
         statistics.objects().heaviest().getFirst());
   }
@@ -89,7 +89,7 @@ class LoadStatisticsTest {
   @Test
   void tooManyNamespacesBecomeAny() {
     List<Quad> quads =
-        IntStream.rangeClosed(0, Degrees.MAX_NAMESPACES)
+        IntStream.rangeClosed(0, DegreeList.MAX_NAMESPACES)
             .mapToObj(
                 i -> new Quad(Term.iri("http://a/" + i + "/x"), PREDICATE, PREDICATE, Quads.GRAPH))
             .toList();

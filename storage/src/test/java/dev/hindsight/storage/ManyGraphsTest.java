@@ -40,10 +40,10 @@ class ManyGraphsTest {
       store.apply(1, Quads.loading(folder, first));
       store.apply(
           2,
-          Change.NONE.withSegments(
+          ShardChange.NONE.withSegments(
               Quads.build(folder, 1 << 26, first.subList(0, 1500)).files(),
               Quads.build(folder, 1 << 26, second).files()));
-      store.apply(3, Change.of(List.of(cleared), first.subList(1500, 1800), recent));
+      store.apply(3, ShardChange.of(List.of(cleared), first.subList(1500, 1800), recent));
       Set<Quad> all = Quads.all(store, 3);
       AtomicInteger pauses = new AtomicInteger();
       try (ShardView view = store.view(3)) {

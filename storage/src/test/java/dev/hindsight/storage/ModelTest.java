@@ -29,7 +29,7 @@ class ModelTest {
   @TempDir Path directory;
 
   private final NavigableMap<Long, Set<Quad>> history = new TreeMap<>(Map.of(0L, Set.of()));
-  private final NavigableMap<Long, Change> log = new TreeMap<>();
+  private final NavigableMap<Long, ShardChange> log = new TreeMap<>();
   private final Map<Path, List<Quad>> contents = new HashMap<>();
   private Random random;
   private int termCount;
@@ -47,7 +47,7 @@ class ModelTest {
     graphCount = new int[] {1, 2, 3, 20}[seed % 4];
     Path folder = directory.resolve("shard");
     ShardStore store = ShardStore.open(folder);
-    apply(store, Change.NONE.withSegments(List.of(), segments(12_000)));
+    apply(store, ShardChange.NONE.withSegments(List.of(), segments(12_000)));
     Map<ShardView, Set<Quad>> held = new HashMap<>();
     long oldest = 0;
     for (int step = 0; step < 50; step++) {
@@ -85,7 +85,7 @@ class ModelTest {
   }
 
   /** Segments are often prepared first, and the store then changes before they are applied. */
-  private void apply(ShardStore store, Change change) {
+  private void apply(ShardStore store, ShardChange change) {
     boolean early = change.hasSegments() && random.nextInt(3) > 0;
     if (early) {
       store.prepare(change);
@@ -109,13 +109,14 @@ class ModelTest {
     log.put(version, change);
   }
 
-  private Change change() {
+  private ShardChange change() {
     int most = random.nextInt(40) == 0 ? 9000 : random.nextInt(6) == 0 ? 300 : 6;
     List<Term> cleared = random.nextInt(12 + 60 / graphCount) == 0 ? List.of(graph()) : List.of();
     Encoder out = new Encoder();
-    Change small = Change.of(cleared, quads(random.nextInt(most)), quads(random.nextInt(most)));
+    ShardChange small =
+        ShardChange.of(cleared, quads(random.nextInt(most)), quads(random.nextInt(most)));
     small.encode(out);
-    assertEquals(small, Change.decode(new Decoder(out.toBytes())));
+    assertEquals(small, ShardChange.decode(new Decoder(out.toBytes())));
     return small.withSegments(
         random.nextInt(15) == 0 ? segments(1 + random.nextInt(300)) : List.of(),
         random.nextInt(10) == 0 ? segments(1 + random.nextInt(2000)) : List.of());

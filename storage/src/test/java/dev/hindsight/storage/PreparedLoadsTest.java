@@ -34,8 +34,8 @@ class PreparedLoadsTest {
   void aPreparedLoadIsAppliedWithoutLinkingWhateverCameInBetween() {
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
       store.apply(1, Quads.loading(scratch, Quads.range(0, 2000)));
-      Change first = Quads.loading(scratch, Quads.range(1000, 9000));
-      Change second = Quads.loading(scratch, Quads.range(8000, 12_000));
+      ShardChange first = Quads.loading(scratch, Quads.range(1000, 9000));
+      ShardChange second = Quads.loading(scratch, Quads.range(8000, 12_000));
       store.prepare(second);
       store.prepare(first);
       assertEquals(2000, Quads.all(store, 1).size());
@@ -78,10 +78,10 @@ class PreparedLoadsTest {
   @Timeout(60)
   void loadsThatWaitAreLinkedTogetherUnlessOneIsDamaged(boolean damaged) throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
-    Timeline timeline = new Timeline(0, List.of());
+    ReadableVersions timeline = new ReadableVersions(0, List.of());
     PreparedLoads loads = new PreparedLoads(folder, timeline, Residence.BUDGETED);
-    Change own = Quads.loading(scratch, Quads.range(0, 100));
-    Change other = Quads.loading(scratch, Quads.range(50, 150));
+    ShardChange own = Quads.loading(scratch, Quads.range(0, 100));
+    ShardChange other = Quads.loading(scratch, Quads.range(50, 150));
     if (damaged) {
       Files.write(other.addedSegments().getFirst(), new byte[100]);
     }
@@ -125,8 +125,8 @@ class PreparedLoadsTest {
     Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
     Segment old = Segment.open(file, false, Residence.BUDGETED);
     Segment merged = Segment.open(file, false, Residence.BUDGETED);
-    Timeline timeline = new Timeline(1, List.of(old));
-    Change load = Quads.loading(scratch, Quads.range(50, 150));
+    ReadableVersions timeline = new ReadableVersions(1, List.of(old));
+    ShardChange load = Quads.loading(scratch, Quads.range(50, 150));
     PreparedLoads.Load prepared =
         new PreparedLoads(folder, timeline, Residence.BUDGETED).take(load);
     Renumbering swap = Renumbering.replacing(timeline, List.of(old), List.of(merged));
@@ -157,7 +157,7 @@ class PreparedLoadsTest {
                 .toList();
         store.apply(
             load + 1,
-            Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 26, quads).files()));
+            ShardChange.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 26, quads).files()));
       }
       try (ShardView unmerged = store.view(3)) {
         store.flush();
@@ -186,7 +186,7 @@ class PreparedLoadsTest {
                 .toList();
         store.apply(
             load + 1,
-            Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files()));
+            ShardChange.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files()));
       }
       store.flush();
       while (!LargeMerges.TURNS.hasQueuedThreads()) {
@@ -213,9 +213,9 @@ class PreparedLoadsTest {
   void aLargeLoadWaitsForAMergeWhileTablesTakeTooMuchMemory() throws InterruptedException {
     List<Quad> quads =
         IntStream.range(0, 200_000).mapToObj(PreparedLoadsTest::withOwnTerm).toList();
-    Change large =
-        Change.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files());
-    Change small = Quads.loading(scratch, Quads.range(0, 5));
+    ShardChange large =
+        ShardChange.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files());
+    ShardChange small = Quads.loading(scratch, Quads.range(0, 5));
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"));
         Arena arena = Arena.ofConfined()) {
       System.setProperty(SegmentMemory.BUDGET_MIB, "64");
@@ -255,7 +255,7 @@ class PreparedLoadsTest {
   void aPreparedLoadWhoseFilesAreDeletedLeavesNothing() throws IOException {
     Path folder = scratch.resolve("shard");
     try (ShardStore store = ShardStore.open(folder)) {
-      Change load = Quads.loading(scratch, Quads.range(11_000, 12_000));
+      ShardChange load = Quads.loading(scratch, Quads.range(11_000, 12_000));
       store.prepare(load);
       store.apply(1, Quads.inserting(Quads.range(0, 5)));
       Files.delete(load.addedSegments().getFirst());

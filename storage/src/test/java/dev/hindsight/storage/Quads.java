@@ -34,12 +34,12 @@ final class Quads {
     return IntStream.range(from, to).mapToObj(Quads::numbered).toList();
   }
 
-  static Change inserting(List<Quad> quads) {
-    return Change.of(List.of(), List.of(), quads);
+  static ShardChange inserting(List<Quad> quads) {
+    return ShardChange.of(List.of(), List.of(), quads);
   }
 
-  static Change loading(Path scratch, List<Quad> quads) {
-    return Change.NONE.withSegments(List.of(), build(scratch, 1 << 26, quads).files());
+  static ShardChange loading(Path scratch, List<Quad> quads) {
+    return ShardChange.NONE.withSegments(List.of(), build(scratch, 1 << 26, quads).files());
   }
 
   static SegmentBuilder.Built build(Path directory, long memoryBytes, Collection<Quad> quads) {

@@ -30,8 +30,8 @@ class ShardStoreTest {
   }
 
   /** Version v holds the quads numbered from v - 50 up to v. */
-  private static Change slide(int version) {
-    return Change.of(
+  private static ShardChange slide(int version) {
+    return ShardChange.of(
         List.of(),
         version > 50 ? Quads.range(version - 51, version - 50) : List.of(),
         Quads.range(version - 1, version));
@@ -73,7 +73,7 @@ class ShardStoreTest {
         store.awaitIdle();
         assertEquals(window(1), Quads.all(held));
       }
-      int oldest = 60 - Timeline.MAX_RETIRED;
+      int oldest = 60 - ReadableVersions.MAX_RETIRED;
       for (int version = oldest; version <= 60; version++) {
         assertEquals(window(version), Quads.all(store, version));
       }
@@ -114,7 +114,7 @@ class ShardStoreTest {
       assertTrue(after.containsAll(before));
       assertEquals(before.size() + 1, after.size());
 
-      store.apply(41, Change.of(List.of(Quads.GRAPH), List.of(), List.of()));
+      store.apply(41, ShardChange.of(List.of(Quads.GRAPH), List.of(), List.of()));
       store.flush();
       store.awaitIdle();
       assertEquals(0, store.diskBytes());
@@ -124,12 +124,12 @@ class ShardStoreTest {
   @Test
   void anEmptyChangeBecomesDurable() {
     try (ShardStore store = open()) {
-      store.apply(7, Change.NONE);
+      store.apply(7, ShardChange.NONE);
       assertEquals(7, store.flush());
     }
     try (ShardStore store = open()) {
       assertEquals(7, store.appliedVersion());
-      assertThrows(IllegalArgumentException.class, () -> store.apply(7, Change.NONE));
+      assertThrows(IllegalArgumentException.class, () -> store.apply(7, ShardChange.NONE));
     }
   }
 
@@ -206,7 +206,7 @@ class ShardStoreTest {
     Term predicate = Quads.numbered(0).predicate();
     try (ShardStore store = open()) {
       store.apply(1, Quads.loading(scratch, Quads.range(0, 9000)));
-      store.apply(2, Change.of(List.of(), Quads.range(0, 100), Quads.range(8000, 9100)));
+      store.apply(2, ShardChange.of(List.of(), Quads.range(0, 100), Quads.range(8000, 9100)));
       List<Quad> quads =
           Quads.range(100, 9100).stream().filter(it -> it.predicate().equals(predicate)).toList();
       List<Long> subjects = new ArrayList<>();

@@ -129,7 +129,7 @@ final class StorageMeasurement {
     Collections.shuffle(sample, random);
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
       start = System.nanoTime();
-      store.apply(1, Change.NONE.withSegments(List.of(), files));
+      store.apply(1, ShardChange.NONE.withSegments(List.of(), files));
       long applied = System.nanoTime();
       store.flush();
       store.awaitIdle();
@@ -161,7 +161,7 @@ final class StorageMeasurement {
       int version = (int) store.appliedVersion() + 1;
       store.apply(
           version,
-          Change.of(
+          ShardChange.of(
               List.of(),
               List.of(written.apply(Math.max(0, version - 20_000))),
               List.of(written.apply(version))));

@@ -73,8 +73,9 @@ public final class Fiber extends Continuation {
 
   /** Waits behind the loop's other ready fibers, if they are more than one turn's work. */
   public static void queueUp() {
-    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber && Turns.of(fiber.loop).isSpent()) {
-      Turns.of(fiber.loop).addReady(fiber.bornNanos, fiber::step);
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        && LoopShare.of(fiber.loop).isSpent()) {
+      LoopShare.of(fiber.loop).addReady(fiber.bornNanos, fiber::step);
       Continuation.yield(SCOPE);
     }
   }
@@ -113,7 +114,7 @@ public final class Fiber extends Continuation {
   public static boolean isCrowded() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         && fiber.isLong
-        && Turns.of(fiber.loop).hasShortWork(System.nanoTime());
+        && LoopShare.of(fiber.loop).hasShortWork(System.nanoTime());
   }
 
   /** The event loop that the caller is on, if any. */
@@ -136,16 +137,16 @@ public final class Fiber extends Continuation {
 
   /**
    * Passes if the caller's slice is over. A computation that may be long calls this often, and
-   * comes to share the loop as {@link Turns} says.
+   * comes to share the loop as {@link LoopShare} says.
    */
   public static void breathe() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       long heldNanos = System.nanoTime() - fiber.wokenNanos;
-      if (heldNanos > (fiber.isLong ? Turns.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
+      if (heldNanos > (fiber.isLong ? LoopShare.of(fiber.loop).sliceNanos() : SLICE_NANOS)) {
         if (fiber.isLong || fiber.usedNanos > LONG_NANOS) {
           becomeLong();
         } else {
-          Turns.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
+          LoopShare.of(fiber.loop).addYoung(fiber.usedNanos + heldNanos, fiber::step);
           Continuation.yield(SCOPE);
         }
       }
@@ -170,7 +171,7 @@ public final class Fiber extends Continuation {
   public static void sleepNanos(long nanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       if (nanos == 0 && fiber.isLong) {
-        Turns.of(fiber.loop).add(fiber::step);
+        LoopShare.of(fiber.loop).add(fiber::step);
       } else {
         fiber.loop.schedule(fiber::wake, nanos, TimeUnit.NANOSECONDS);
       }
@@ -189,7 +190,7 @@ public final class Fiber extends Continuation {
   }
 
   private void wake() {
-    Turns turns = Turns.of(loop);
+    LoopShare turns = LoopShare.of(loop);
     if (isLong) {
       turns.add(this::step);
     } else if (usedNanos > 0 && !isPrompt && turns.isSpent()) {
@@ -208,6 +209,6 @@ public final class Fiber extends Continuation {
         coreBefore < 0
             ? now - wokenNanos
             : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - wokenNanos);
-    Turns.of(loop).ran(wokenNanos, now, isLong);
+    LoopShare.of(loop).ran(wokenNanos, now, isLong);
   }
 }

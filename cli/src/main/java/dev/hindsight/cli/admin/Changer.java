@@ -6,17 +6,17 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.Progress;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Placement;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Operator;
-import dev.hindsight.cli.local.Patience;
-import dev.hindsight.cli.node.NodeReport;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.RolePlacement;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class Changer implements AutoCloseable {
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
-  private final Operator operator;
+  private final AdminClient operator;
 
   Changer(LocalCluster cluster) {
     this.cluster = cluster;
@@ -47,7 +47,7 @@ final class Changer implements AutoCloseable {
     return cluster;
   }
 
-  Operator operator() {
+  AdminClient operator() {
     return operator;
   }
 
@@ -93,7 +93,7 @@ final class Changer implements AutoCloseable {
   String spawnFor(Shard shard) throws IOException {
     Layout layout = operator.layout();
     String store = layout.store(shard.store()).name();
-    return spawn(Placement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
+    return spawn(RolePlacement.replicaPrefix(store, numberOf(shard, layout)), Role.REPLICA).name();
   }
 
   void requireReplicaNode(String node) {
@@ -184,7 +184,7 @@ final class Changer implements AutoCloseable {
                 () -> "Waiting for %s (%.0f s)".formatted(what, (System.nanoTime() - start) / 1e9));
             return condition.getAsBoolean();
           };
-      if (!Patience.await(limit, shown)) {
+      if (!Polling.await(limit, shown)) {
         throw new HindsightException(ErrorCode.DEADLINE, "gave up waiting for " + what);
       }
     }

@@ -1,14 +1,14 @@
 package dev.hindsight.cli.admin;
 
 import dev.hindsight.cli.client.GatewayOptions;
-import dev.hindsight.cli.client.Table;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.config.TextFiles;
-import dev.hindsight.cli.config.Usage;
-import dev.hindsight.cli.deploy.Deployment;
-import dev.hindsight.cli.deploy.Host;
+import dev.hindsight.cli.client.TextTable;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.TextFiles;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.deploy.Deployment;
+import dev.hindsight.node.deploy.Host;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,7 +60,7 @@ final class InitCommand implements Callable<Integer> {
             settings.of(topology.topology()),
             listed.subList(0, count),
             port);
-    Table table = new Table("NAME", "ADDRESS", "ZONE", "ROLES");
+    TextTable table = new TextTable("NAME", "ADDRESS", "ZONE", "ROLES");
     for (NodeConfig node : config.nodes()) {
       table.add(
           node.name(),

@@ -2,18 +2,18 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.cli.client.Table;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.local.Operator;
-import dev.hindsight.cli.local.Patience;
+import dev.hindsight.cli.client.TextTable;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
 import dev.hindsight.replica.LedgerRebuild;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +38,7 @@ final class LedgerCommands {
         changer.operator().reports(members).values().stream()
             .filter(report -> report.state().answers())
             .count();
-    Patience.await(Duration.ofSeconds(30), () -> admin.statuses().size() >= running);
+    Polling.await(Duration.ofSeconds(30), () -> admin.statuses().size() >= running);
     return admin;
   }
 
@@ -53,7 +53,7 @@ final class LedgerCommands {
     void change(Changer changer) {
       Map<String, MemberStatus> answers = new HashMap<>();
       awaitMembers(changer).statuses().forEach(status -> answers.put(status.name(), status));
-      Table table = new Table("NAME", "VERSION", "TERM", "LOG", "STATE");
+      TextTable table = new TextTable("NAME", "VERSION", "TERM", "LOG", "STATE");
       for (String name : changer.cluster().config().namesWith(Role.LEDGER)) {
         MemberStatus status = answers.get(name);
         if (status == null) {
@@ -133,7 +133,7 @@ final class LedgerCommands {
     void change(Changer changer) throws IOException {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
-      Operator operator = changer.operator();
+      AdminClient operator = changer.operator();
       String token = GatewaySettings.newToken();
       List<Change.Setting> tokens =
           config.tls()

@@ -3,17 +3,17 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.config.Usage;
-import dev.hindsight.cli.deploy.Deployment;
-import dev.hindsight.cli.deploy.Host;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Patience;
-import dev.hindsight.cli.node.NodeControl;
-import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.node.NodeControl;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.deploy.Deployment;
+import dev.hindsight.node.deploy.Host;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
@@ -174,7 +174,7 @@ final class NodeCommands {
       List<String> others = group.stream().filter(name -> !name.equals(node.name())).toList();
       // Just after another change, a copy may be catching up for a moment.
       Usage.require(
-          Patience.await(
+          Polling.await(
               Duration.ofSeconds(15),
               () ->
                   changer.operator().reports(others).values().stream()

@@ -1,9 +1,9 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.SignOn;
+import dev.hindsight.node.config.Usage;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;

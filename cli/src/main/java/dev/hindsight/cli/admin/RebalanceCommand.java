@@ -2,10 +2,10 @@ package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Usage;
-import dev.hindsight.cli.node.NodeReport;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,8 +75,8 @@ final class RebalanceCommand extends ChangeCommand {
     Map<String, NodeReport> first = changer.operator().reports(nodes);
     long start = System.nanoTime();
     Fiber.sleepNanos(watch.toNanos());
-    Traffic traffic =
-        new Traffic(first, changer.operator().reports(nodes), System.nanoTime() - start);
+    ReplicaLoad traffic =
+        new ReplicaLoad(first, changer.operator().reports(nodes), System.nanoTime() - start);
     List<List<String>> groups = config.cells().isEmpty() ? List.of(nodes) : config.cells();
     return groups.stream()
         .map(group -> traffic.balance(layout, group, config.namesWith(Role.GATEWAY), history))

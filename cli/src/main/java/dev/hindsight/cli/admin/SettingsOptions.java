@@ -1,10 +1,10 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Settings;
-import dev.hindsight.cli.config.Topology;
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Settings;
+import dev.hindsight.node.config.Topology;
+import dev.hindsight.node.config.Usage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -5,15 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.cli.client.Table;
-import dev.hindsight.cli.config.Json;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Role;
+import dev.hindsight.cli.client.TextTable;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.cli.local.NodeProcess;
-import dev.hindsight.cli.local.Operator;
-import dev.hindsight.cli.node.NodeReport;
-import dev.hindsight.cli.node.NodeState;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.NodeState;
+import dev.hindsight.node.config.ConfigJson;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -60,12 +60,12 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Status status = of(folder.open());
-    System.out.print(json ? Json.pretty(status) + "\n" : text(status));
+    System.out.print(json ? ConfigJson.pretty(status) + "\n" : text(status));
     return 0;
   }
 
   private static Status of(LocalCluster cluster) throws IOException {
-    try (Operator operator = cluster.connect()) {
+    try (AdminClient operator = cluster.connect()) {
       Map<String, NodeReport> reports = operator.reports(cluster.names());
       Layout layout = operator.lastKnownLayout(reports);
       boolean local = cluster.isLocal();
@@ -106,7 +106,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String text(Status status) {
-    Table table = new Table("NAME", "STATE", "PID", "ROLES", "SHARDS", "FOLLOWS", "");
+    TextTable table = new TextTable("NAME", "STATE", "PID", "ROLES", "SHARDS", "FOLLOWS", "");
     for (NodeRow node : status.nodes()) {
       table.add(
           node.name(),

@@ -3,11 +3,11 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Placement;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Topology;
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.RolePlacement;
+import dev.hindsight.node.config.Topology;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +64,7 @@ final class StoreCommands {
               .getLast()
               .add(
                   on.isEmpty()
-                      ? changer.spawn(Placement.replicaPrefix(name, shard), Role.REPLICA).name()
+                      ? changer.spawn(RolePlacement.replicaPrefix(name, shard), Role.REPLICA).name()
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }

@@ -1,7 +1,7 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Topology;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Secrets;
-import dev.hindsight.cli.config.Settings;
-import dev.hindsight.cli.config.Usage;
-import dev.hindsight.cli.deploy.Deployment;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.Settings;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.deploy.Deployment;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

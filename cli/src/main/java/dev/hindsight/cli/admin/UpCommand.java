@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.cli.local.Operator;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,7 @@ final class UpCommand implements Callable<Integer> {
     cluster.requireLocal();
     ClusterConfig config = cluster.config();
     if (settings.noCopy != null) {
-      try (Operator operator = cluster.connect()) {
+      try (AdminClient operator = cluster.connect()) {
         settings.checkStores(
             operator.lastKnownLayout(Map.of()).stores().stream().map(Store::name).toList());
       }

@@ -2,10 +2,10 @@ package dev.hindsight.cli.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Json;
-import dev.hindsight.cli.config.TextFiles;
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.Folders;
+import dev.hindsight.node.config.ConfigJson;
+import dev.hindsight.node.config.TextFiles;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -41,10 +41,10 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
     Path file = folder.resolve(MANIFEST);
     requireIntact(folder, MANIFEST, sums);
     try {
-      JsonNode tree = Json.MAPPER.readTree(TextFiles.read(file));
+      JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       Usage.require(tree.path("format").asInt() == FORMAT, file + " is not of format " + FORMAT);
       requireIntact(folder, DATA, sums);
-      return Json.MAPPER.treeToValue(tree, Backup.class);
+      return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {
       throw Usage.error(file + " is malformed: " + failure.getOriginalMessage());
     }
@@ -66,7 +66,7 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
   /** Finishes a backup whose data has been written. */
   void write(Path folder) throws IOException {
     Folders.sync(folder.resolve(DATA));
-    TextFiles.writePrivate(folder.resolve(MANIFEST), Json.pretty(this) + "\n");
+    TextFiles.writePrivate(folder.resolve(MANIFEST), ConfigJson.pretty(this) + "\n");
     TextFiles.writePrivate(
         folder.resolve(SUMS), sumLine(folder, MANIFEST) + "\n" + sumLine(folder, DATA) + "\n");
   }

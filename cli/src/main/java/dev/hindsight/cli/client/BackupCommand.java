@@ -1,9 +1,9 @@
 package dev.hindsight.cli.client;
 
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InputStream;

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     description = "Show what the gateways' serving copies hold, why, and what they serve.")
 public final class CopiesCommand implements Callable<Integer> {
   @Mixin GatewayOptions gateway = new GatewayOptions();
-  @Mixin Outline outline = new Outline();
+  @Mixin JsonPrinter outline = new JsonPrinter();
 
   @Parameters(
       paramLabel = "GROUP",

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
     description = "Show a query's plan, its stores, and why they were chosen.")
 public final class ExplainCommand implements Callable<Integer> {
   @Mixin QueryOptions query = new QueryOptions();
-  @Mixin Outline outline = new Outline();
+  @Mixin JsonPrinter outline = new JsonPrinter();
 
   @Option(names = "--analyze", description = "Run the query too, and show actual rows and time.")
   boolean analyze;

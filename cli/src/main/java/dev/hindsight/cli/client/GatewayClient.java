@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Json;
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.ConfigJson;
+import dev.hindsight.node.config.Usage;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -111,13 +111,13 @@ public final class GatewayClient implements AutoCloseable {
   public JsonNode json(HttpRequest.Builder request) throws IOException {
     try (InputStream body = send(request.setHeader("Accept", "application/json")).body()) {
       // Closing a body before its end would close a connection that the next request may have.
-      return Json.MAPPER.readTree(body.readAllBytes());
+      return ConfigJson.MAPPER.readTree(body.readAllBytes());
     }
   }
 
   private HindsightException problem(int status, byte[] body) throws IOException {
     try {
-      JsonNode problem = Json.MAPPER.readTree(body);
+      JsonNode problem = ConfigJson.MAPPER.readTree(body);
       ErrorCode code = ErrorCode.valueOf(problem.path("code").asText());
       return new HindsightException(code, problem.path("detail").asText() + " [" + code + "]");
     } catch (JsonProcessingException | IllegalArgumentException notOurs) {

@@ -1,7 +1,7 @@
 package dev.hindsight.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.TextFiles;
+import dev.hindsight.node.config.TextFiles;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;

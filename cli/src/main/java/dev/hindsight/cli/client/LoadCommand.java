@@ -3,9 +3,9 @@ package dev.hindsight.cli.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -141,7 +141,9 @@ public final class LoadCommand implements Callable<Integer> {
     JsonNode answer = sendWhenThereIsRoom(client, into, files);
     synchronized (progress) {
       progress.close();
-      answer.path("rejects").forEach(line -> System.err.println(Table.printable(line.asText())));
+      answer
+          .path("rejects")
+          .forEach(line -> System.err.println(TextTable.printable(line.asText())));
     }
     long triples = answer.path("triples").asLong();
     long skipped = answer.path("skipped").asLong();

@@ -1,8 +1,8 @@
 package dev.hindsight.cli.client;
 
-import dev.hindsight.cli.config.Usage;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.Syntax;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +36,7 @@ final class LoadPlan {
           files.add(entry);
         } else {
           System.err.println(
-              "Skipping " + Table.printable(entry.toString()) + ": not an RDF file.");
+              "Skipping " + TextTable.printable(entry.toString()) + ": not an RDF file.");
         }
       }
     }

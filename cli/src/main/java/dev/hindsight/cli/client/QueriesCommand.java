@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "queries", description = "List and cancel the queries running on one gateway.")
 public final class QueriesCommand {
   @Command(name = "list", description = "List the running queries.")
-  void list(@Mixin GatewayOptions gateway, @Mixin Outline outline) throws IOException {
+  void list(@Mixin GatewayOptions gateway, @Mixin JsonPrinter outline) throws IOException {
     outline.print(gateway.ask(client -> client.request("/queries")));
   }
 

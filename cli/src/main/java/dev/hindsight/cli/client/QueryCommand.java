@@ -106,12 +106,12 @@ public final class QueryCommand implements Callable<Integer> {
 
   private static void printTable(BufferedReader lines) throws IOException {
     String[] headings = Objects.toString(lines.readLine(), "").split("\t", -1);
-    Table page = new Table(headings);
+    TextTable page = new TextTable(headings);
     long rows = 0;
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (rows > 0 && rows % PAGE_ROWS == 0) {
         System.out.print(page);
-        page = new Table(headings);
+        page = new TextTable(headings);
       }
       page.add((Object[]) line.split("\t", -1));
       rows++;

@@ -3,7 +3,7 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.node.config.Usage;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;

@@ -10,14 +10,14 @@ import picocli.CommandLine.Parameters;
 @Command(name = "shapes", description = "See and steer what has been learned about query shapes.")
 public final class ShapesCommand {
   @Command(name = "list", description = "List the shapes, with their traffic and plans.")
-  void list(@Mixin GatewayOptions gateway, @Mixin Outline outline) throws IOException {
+  void list(@Mixin GatewayOptions gateway, @Mixin JsonPrinter outline) throws IOException {
     outline.print(gateway.ask(client -> client.request("/shapes")));
   }
 
   @Command(name = "show", description = "Show a shape's plans, evidence and changes of plan.")
   void show(
       @Mixin GatewayOptions gateway,
-      @Mixin Outline outline,
+      @Mixin JsonPrinter outline,
       @Parameters(paramLabel = "ID") String id)
       throws IOException {
     outline.print(gateway.ask(client -> client.request(path(id))));

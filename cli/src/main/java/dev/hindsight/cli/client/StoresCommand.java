@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "stores", description = "Show the stores, their replicas and how far these lag.")
 public final class StoresCommand implements Callable<Integer> {
   @Mixin GatewayOptions gateway = new GatewayOptions();
-  @Mixin Outline outline = new Outline();
+  @Mixin JsonPrinter outline = new JsonPrinter();
 
   @Override
   public Integer call() throws IOException {

@@ -1,7 +1,7 @@
 package dev.hindsight.cli.client;
 
-import dev.hindsight.cli.config.TextFiles;
-import dev.hindsight.cli.config.Usage;
+import dev.hindsight.node.config.TextFiles;
+import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.hindsight.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.cli.config.Json;
 import dev.hindsight.gateway.access.TokenOrder;
+import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class TokenCommand {
       @Parameters(paramLabel = "NAME") String name)
       throws IOException {
     String body =
-        Json.pretty(new TokenOrder(name, rights.read, rights.write, rights.admin, expires));
+        ConfigJson.pretty(new TokenOrder(name, rights.read, rights.write, rights.admin, expires));
     JsonNode made =
         gateway.ask(
             client ->
@@ -50,7 +50,7 @@ public final class TokenCommand {
   }
 
   @Command(name = "list", description = "List the tokens' names and rights.")
-  void list(@Mixin GatewayOptions gateway, @Mixin Outline outline) throws IOException {
+  void list(@Mixin GatewayOptions gateway, @Mixin JsonPrinter outline) throws IOException {
     outline.print(gateway.ask(client -> client.request("/tokens")));
   }
 

@@ -1,16 +1,17 @@
 package dev.hindsight.cli.local;
 
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Placement;
-import dev.hindsight.cli.config.Role;
-import dev.hindsight.cli.config.Settings;
-import dev.hindsight.cli.config.Topology;
-import dev.hindsight.cli.config.Usage;
-import dev.hindsight.cli.node.NodeState;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.NodeState;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.RolePlacement;
+import dev.hindsight.node.config.Settings;
+import dev.hindsight.node.config.Topology;
+import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,13 +65,13 @@ public final class LocalCluster {
   public static LocalCluster create(
       Path folder, Topology topology, Settings settings, int processes, int port, int nodePort)
       throws IOException {
-    List<Placement.Site> sites =
+    List<RolePlacement.Site> sites =
         IntStream.rangeClosed(1, processes)
-            .mapToObj(number -> new Placement.Site("node-" + number, ""))
+            .mapToObj(number -> new RolePlacement.Site("node-" + number, ""))
             .toList();
     int firstTcpPort = (nodePort == 0 && !Address.Unix.isSupported()) ? port + 100 : nodePort;
     ClusterConfig config =
-        Placement.place(
+        RolePlacement.place(
             topology,
             sites,
             false,
@@ -165,8 +166,8 @@ public final class LocalCluster {
     return config.nodes().stream().map(NodeConfig::name).toList();
   }
 
-  public Operator connect() {
-    return new Operator(config, folder);
+  public AdminClient connect() {
+    return new AdminClient(config, folder);
   }
 
   /**
@@ -177,7 +178,7 @@ public final class LocalCluster {
    */
   public void up(IntConsumer progress) throws IOException {
     List<NodeProcess> started = new ArrayList<>();
-    try (Operator operator = connect()) {
+    try (AdminClient operator = connect()) {
       for (String name : names()) {
         if (process(name).find().isEmpty()) {
           started.add(launch(name));
@@ -196,7 +197,7 @@ public final class LocalCluster {
   public void start(String name) throws IOException {
     Usage.require(process(name).find().isEmpty(), name + " is already running");
     List<NodeProcess> started = List.of(launch(name));
-    try (Operator operator = connect()) {
+    try (AdminClient operator = connect()) {
       await(operator, List.of(name), started, NodeState::answers, _ -> {});
     }
   }
@@ -209,14 +210,14 @@ public final class LocalCluster {
   }
 
   private void await(
-      Operator operator,
+      AdminClient operator,
       List<String> nodes,
       List<NodeProcess> started,
       Predicate<NodeState> goal,
       IntConsumer progress)
       throws IOException {
     List<String> waiting = new ArrayList<>(nodes);
-    Patience.await(
+    Polling.await(
         START_LIMIT,
         () -> {
           operator
@@ -265,7 +266,7 @@ public final class LocalCluster {
     List<ProcessHandle> running =
         nodes.stream().flatMap(name -> process(name).find().stream()).toList();
     running.forEach(ProcessHandle::destroy);
-    Patience.await(limit, () -> running.stream().allMatch(NodeProcess::hasGone));
+    Polling.await(limit, () -> running.stream().allMatch(NodeProcess::hasGone));
     nodes.forEach(name -> process(name).kill());
   }
 }

@@ -3,11 +3,12 @@ package dev.hindsight.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.node.Node;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.Node;
+import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -82,7 +83,7 @@ public final class NodeProcess {
   private void awaitRemains() {
     lastStarted()
         .filter(process -> process.info().commandLine().isEmpty())
-        .ifPresent(process -> Patience.await(Duration.ofSeconds(10), () -> hasGone(process)));
+        .ifPresent(process -> Polling.await(Duration.ofSeconds(10), () -> hasGone(process)));
   }
 
   void start(Sizing sizing) throws IOException {
@@ -141,7 +142,7 @@ public final class NodeProcess {
         .ifPresent(
             process -> {
               process.destroyForcibly();
-              Patience.await(Duration.ofSeconds(60), () -> hasGone(process));
+              Polling.await(Duration.ofSeconds(60), () -> hasGone(process));
             });
   }
 

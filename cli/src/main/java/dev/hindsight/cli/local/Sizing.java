@@ -1,9 +1,9 @@
 package dev.hindsight.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.hindsight.cli.config.ClusterConfig;
-import dev.hindsight.cli.config.NodeConfig;
-import dev.hindsight.cli.config.Role;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;

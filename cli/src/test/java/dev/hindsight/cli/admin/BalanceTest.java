@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.cli.node.NodeReport;
-import dev.hindsight.cli.node.NodeState;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.NodeState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +34,8 @@ class BalanceTest {
 
   @Test
   void historyFindsAShardThatWasBusyBeforeTheWatch() {
-    Traffic quietNow =
-        new Traffic(
+    ReplicaLoad quietNow =
+        new ReplicaLoad(
             Map.of("a1", report(0, 0, 900), "b1", report(0, 1, 10)),
             Map.of("a1", report(5, 0, 901), "b1", report(5, 1, 11)),
             100);

@@ -8,8 +8,8 @@ import com.sun.management.ThreadMXBean;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.fragment.Page;
-import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.operators.fragment.FragmentRequests;
+import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.run.QueryEngine;
@@ -123,7 +123,10 @@ class FragmentFuzzTest {
         return;
       }
       long cursor = new Page(reply).cursor();
-      request = pages < PAGES_PER_MUTANT ? Requests.next(cursor, 1000) : Requests.close(cursor);
+      request =
+          pages < PAGES_PER_MUTANT
+              ? FragmentRequests.next(cursor, 1000)
+              : FragmentRequests.close(cursor);
     }
   }
 
@@ -151,7 +154,7 @@ class FragmentFuzzTest {
   /** Under a new name, or the replica would run its cached copy of the sound plan. */
   private static byte[] withMutatedPlan(byte[] open, Random random) {
     Decoder in = new Decoder(open, 1, open.length - 1);
-    Encoder out = Requests.Header.read(in).write(new Encoder());
+    Encoder out = FragmentRequests.Header.read(in).write(new Encoder());
     out.fixed(in.fixed() ^ random.nextLong()).fixed(in.fixed());
     byte[] plan = in.bytes();
     int end = new Encoder().raw(out.array(), 0, out.size()).bytes(plan).size();

@@ -1,7 +1,7 @@
 package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.copy.Sizes.Measure;
 import java.util.ArrayList;
@@ -22,18 +22,18 @@ final class Calibration {
   private static final double STEP = 0.4;
 
   /** What was measured of each store, by scope. The oldest first. */
-  private final LinkedHashMap<Scope, List<Measure>> measured = new LinkedHashMap<>();
+  private final LinkedHashMap<CopyScope, List<Measure>> measured = new LinkedHashMap<>();
 
   /** Takes in the builds of some scopes. */
-  void learn(Collection<Report> reports, List<Scope> scopes) {
+  void learn(Collection<CopyReport> reports, List<CopyScope> scopes) {
     Map<Long, List<Measure>> now = new HashMap<>();
-    for (Report report : reports) {
+    for (CopyReport report : reports) {
       if (known(report.measures()) > 0) {
         now.merge(report.measured(), report.measures(), (a, b) -> known(a) >= known(b) ? a : b);
       }
     }
-    for (Scope scope : scopes) {
-      List<Measure> measures = now.get(Report.print(scope));
+    for (CopyScope scope : scopes) {
+      List<Measure> measures = now.get(CopyReport.print(scope));
       if (measures != null) {
         measured.putLast(scope, measures);
       }
@@ -60,7 +60,7 @@ final class Calibration {
   }
 
   /** By the scope's own build, as far as there was one. */
-  long bytes(Scope scope, Catalog catalog) {
+  long bytes(CopyScope scope, Catalog catalog) {
     List<Measure> own = measured.getOrDefault(scope, List.of());
     return Sizes.bytes(
         catalog, scope, store -> of(own, store).real() > 0 ? of(own, store) : total(store));

@@ -19,7 +19,7 @@ public final class Demands {
 
   private record Key(String shape, long stores) {}
 
-  private record Entry(Demand demand, int weight) {}
+  private record Entry(ShapeDemand demand, int weight) {}
 
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
@@ -28,12 +28,12 @@ public final class Demands {
           .executor(Runnable::run)
           .build();
 
-  public Demand of(Shape shape, long stores, Catalog catalog) {
+  public ShapeDemand of(Shape shape, long stores, Catalog catalog) {
     Key key = new Key(shape.id(), stores);
     Entry entry = entries.getIfPresent(key);
     if (entry == null) {
       Outline outline = Outline.of(shape);
-      entry = new Entry(new Demand(outline, stores, catalog), 4 + outline.items());
+      entry = new Entry(new ShapeDemand(outline, stores, catalog), 4 + outline.items());
       entries.put(key, entry);
     }
     entry.demand.update(catalog);
@@ -41,11 +41,11 @@ public final class Demands {
   }
 
   /** The queries since it was last called. */
-  synchronized Traffic drain() {
-    Traffic traffic = new Traffic();
-    List<Demand> oneOffs = new ArrayList<>();
+  synchronized NeedCounts drain() {
+    NeedCounts traffic = new NeedCounts();
+    List<ShapeDemand> oneOffs = new ArrayList<>();
     for (Entry entry : entries.asMap().values()) {
-      Demand demand = entry.demand;
+      ShapeDemand demand = entry.demand;
       long total = demand.queries.sum();
       long fresh = total - demand.reported;
       demand.reported = total;

@@ -1,9 +1,9 @@
 package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.Placement;
-import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.ScopeAssigner;
 import dev.hindsight.copy.Sizes;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +11,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one gateway makes of the published groups: its own share, and where to find the rest. */
-public final class Membership implements Placement {
+public final class Membership implements ScopeAssigner {
   private record Read(Map<String, String> settings, @Nullable String head, Groups groups) {}
 
   private final String self;
   private final CopySettings settings;
-  private final Placement everything;
+  private final ScopeAssigner everything;
   private volatile Read read = new Read(Map.of(), null, Groups.NONE);
 
   /** All gateways as one group, while everything fits. */
@@ -25,7 +25,7 @@ public final class Membership implements Placement {
   public Membership(String self, List<String> gateways, CopySettings settings) {
     this.self = self;
     this.settings = settings;
-    everything = Placement.everything(settings, gateways);
+    everything = ScopeAssigner.everything(settings, gateways);
   }
 
   /** False if the operator has switched copies off. */
@@ -63,7 +63,7 @@ public final class Membership implements Placement {
     Group own = published.of(self);
     if (own == null) {
       Assignment whole = everything.assign(catalog, sizes);
-      boolean fits = !whole.scope().equals(Scope.NOTHING);
+      boolean fits = !whole.scope().equals(CopyScope.NOTHING);
       List<Group> one =
           fits ? List.of(new Group(whole.scope(), whole.holders(), List.of(), 1)) : List.of();
       if (!one.equals(alike.all())) {
@@ -77,7 +77,8 @@ public final class Membership implements Placement {
       own = wanted.get(Math.floorMod(self.hashCode(), wanted.size()));
     }
     if (!isAllowed(own.scope(), catalog)) {
-      return new Assignment(Scope.NOTHING, List.of(self), "its group was made for other settings");
+      return new Assignment(
+          CopyScope.NOTHING, List.of(self), "its group was made for other settings");
     }
     return new Assignment(
         own.scope(),
@@ -86,7 +87,7 @@ public final class Membership implements Placement {
   }
 
   /** A placement outlives a restart, which may have changed what can be copied. */
-  private boolean isAllowed(Scope scope, Catalog catalog) {
+  private boolean isAllowed(CopyScope scope, Catalog catalog) {
     return wantsCopies() && (scope.anyStores() & ~settings.copiedStores(catalog.layout())) == 0;
   }
 }

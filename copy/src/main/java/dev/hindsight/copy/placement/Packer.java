@@ -1,6 +1,6 @@
 package dev.hindsight.copy.placement;
 
-import dev.hindsight.copy.placement.Workload.Need;
+import dev.hindsight.copy.placement.GroupCosts.Need;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class Packer {
   private static final int PASSES = 2;
 
-  private final Workload workload;
+  private final GroupCosts workload;
   private final Pieces pieces;
   private final long roomBytes;
 
@@ -27,7 +27,7 @@ final class Packer {
 
   private final int[][] users;
 
-  Packer(Workload workload, long roomBytes) {
+  Packer(GroupCosts workload, long roomBytes) {
     this.workload = workload;
     this.roomBytes = roomBytes;
     pieces = workload.pieces;

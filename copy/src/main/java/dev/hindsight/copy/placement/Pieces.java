@@ -2,7 +2,7 @@ package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
@@ -84,12 +84,12 @@ final class Pieces {
     }
   }
 
-  boolean mayCopy(Scope scope) {
+  boolean mayCopy(CopyScope scope) {
     return (scope.anyStores() & ~copiedStores) == 0;
   }
 
   /** Those of a scope's pieces that may be copied. */
-  BitSet of(Scope scope) {
+  BitSet of(CopyScope scope) {
     BitSet held = new BitSet();
     for (int number = 0; scope.wholeStores() != 0 && number < pieces.size(); number++) {
       held.set(number, scope.holds(pieces.get(number).store, null));
@@ -112,7 +112,7 @@ final class Pieces {
   /**
    * It holds a predicate of the stores that lack it too, so that a first write there is covered.
    */
-  Scope scope(BitSet held) {
+  CopyScope scope(BitSet held) {
     long wholeStores =
         held.stream().filter(this::isRestOfStore).mapToLong(at -> 1L << pieces.get(at).store).sum();
     Map<Term, Long> named = new HashMap<>();
@@ -122,6 +122,6 @@ final class Pieces {
         named.merge(piece.predicate, 1L << piece.store | lacking, (a, b) -> a | b);
       }
     }
-    return new Scope(wholeStores, Map.copyOf(named));
+    return new CopyScope(wholeStores, Map.copyOf(named));
   }
 }

@@ -66,15 +66,15 @@ public final class PlacementLoop implements AutoCloseable {
   }
 
   private void round() {
-    Traffic traffic = new Traffic();
-    Map<String, Report> reports =
+    NeedCounts traffic = new NeedCounts();
+    Map<String, CopyReport> reports =
         Reporter.ask(
             network,
             gateways,
             rank,
             in -> {
-              Report report = Report.decode(in);
-              traffic.addAll(Traffic.decode(in));
+              CopyReport report = CopyReport.decode(in);
+              traffic.addAll(NeedCounts.decode(in));
               return report;
             });
     if (2 * reports.size() < gateways.size() || reports.isEmpty()) {

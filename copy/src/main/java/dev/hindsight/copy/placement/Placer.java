@@ -3,7 +3,7 @@ package dev.hindsight.copy.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.CopyScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,11 +54,11 @@ final class Placer {
   private static final double NOTABLE_RISE = 1.04;
 
   private final Map<String, String> zones;
-  private final Map<String, Report> reports = new HashMap<>();
+  private final Map<String, CopyReport> reports = new HashMap<>();
   private final Map<String, Integer> silences = new HashMap<>();
   private final Calibration calibration = new Calibration();
-  private final Traffic history = new Traffic();
-  private Traffic fresh = new Traffic();
+  private final NeedCounts history = new NeedCounts();
+  private NeedCounts fresh = new NeedCounts();
   private @Nullable List<Group> proposal;
   private int wins;
   private double searchedCost;
@@ -70,7 +70,7 @@ final class Placer {
   }
 
   /** Takes in the reports of the gateways that answered, and their queries since the last round. */
-  void hear(List<String> gateways, Map<String, Report> answered, Traffic traffic) {
+  void hear(List<String> gateways, Map<String, CopyReport> answered, NeedCounts traffic) {
     for (String gateway : gateways) {
       silences.merge(gateway, 1, Integer::sum);
     }
@@ -91,15 +91,16 @@ final class Placer {
   Groups decide(Catalog catalog, Groups present) {
 
     long copiedStores =
-        reports.values().stream().mapToLong(Report::copiedStores).reduce(-1, (a, b) -> a & b);
+        reports.values().stream().mapToLong(CopyReport::copiedStores).reduce(-1, (a, b) -> a & b);
     calibration.learn(
         reports.values(),
         Stream.concat(
-                Stream.of(Scope.whole(copiedStores)), present.all().stream().map(Group::scope))
+                Stream.of(CopyScope.whole(copiedStores)), present.all().stream().map(Group::scope))
             .toList());
-    List<String> cramped = cramped(present, calibration.bytes(Scope.whole(copiedStores), catalog));
+    List<String> cramped =
+        cramped(present, calibration.bytes(CopyScope.whole(copiedStores), catalog));
     if (cramped.isEmpty()) {
-      fresh = new Traffic();
+      fresh = new NeedCounts();
       history.seen().clear();
       return Groups.NONE;
     }
@@ -115,26 +116,28 @@ final class Placer {
     Pieces pieces = calibration.pieces(catalog, copiedStores);
     Seating seating = new Seating(cramped, zones);
     List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
-    List<Scope> sound =
+    List<CopyScope> sound =
         seated.stream()
             .map(Group::scope)
             .filter(scope -> pieces.mayCopy(scope) && fits(scope, catalog, limit))
             .toList();
     String fault = fault(seated, sound, seating);
 
-    Traffic latest = fresh;
-    fresh = new Traffic();
+    NeedCounts latest = fresh;
+    fresh = new NeedCounts();
     latest.trim();
     double rebuildSaving =
         REBUILD_SAVING
             + Math.min(1, REBUILD_SAVING_PER_GIB * limit / (1 << 30))
-            + (reports.values().stream().anyMatch(Report::building)
+            + (reports.values().stream().anyMatch(CopyReport::building)
                 ? REBUILD_SAVING_WHILE_BUILDING
                 : 0);
-    Search trial = new Search(new Workload(latest, pieces), seating, seated, rebuildSaving);
+    GroupSearch trial =
+        new GroupSearch(new GroupCosts(latest, pieces), seating, seated, rebuildSaving);
     wins = proposal != null && trial.isWorthChangingTo(proposal) ? wins + 1 : 0;
     remember(latest);
-    Search search = new Search(new Workload(history, pieces), seating, seated, rebuildSaving);
+    GroupSearch search =
+        new GroupSearch(new GroupCosts(history, pieces), seating, seated, rebuildSaving);
     if (fault != null || isSearchDue(search)) {
       long room =
           (long)
@@ -168,7 +171,7 @@ final class Placer {
         .filter(gateway -> !isGone(gateway))
         .filter(
             gateway -> {
-              Report report = reports.get(gateway);
+              CopyReport report = reports.get(gateway);
               return report == null
                   || (report.limitBytes() > 0
                       && (!report.allFits()
@@ -185,16 +188,16 @@ final class Placer {
         >= ROUNDS_UNTIL_GONE;
   }
 
-  private Report report(String gateway) {
+  private CopyReport report(String gateway) {
     return requireNonNull(reports.get(gateway));
   }
 
-  private boolean fits(Scope scope, Catalog catalog, long limit) {
-    long print = Report.print(scope);
+  private boolean fits(CopyScope scope, Catalog catalog, long limit) {
+    long print = CopyReport.print(scope);
     OptionalLong held =
         reports.values().stream()
             .filter(report -> report.held() == print)
-            .mapToLong(Report::bytes)
+            .mapToLong(CopyReport::bytes)
             .min();
     boolean certain =
         held.isPresent()
@@ -205,7 +208,8 @@ final class Placer {
   }
 
   /** Why the present groups cannot stay as they are, whatever the queries. */
-  private static @Nullable String fault(List<Group> seated, List<Scope> sound, Seating seating) {
+  private static @Nullable String fault(
+      List<Group> seated, List<CopyScope> sound, Seating seating) {
     if (sound.size() < seated.size()) {
       return "a group no longer fitted";
     }
@@ -216,7 +220,7 @@ final class Placer {
     return holders > 0 && holders < seating.gateways().size() ? "a gateway joined" : null;
   }
 
-  private void remember(Traffic latest) {
+  private void remember(NeedCounts latest) {
     boolean shifted = history.knows(latest) < 0.5;
     history.fade(
         shifted ? 0.1 : Math.clamp(Math.pow(0.5, latest.queries() / HALF_LIFE_QUERIES), 0.6, 0.95));
@@ -224,7 +228,7 @@ final class Placer {
     history.trim();
   }
 
-  private boolean isSearchDue(Search search) {
+  private boolean isSearchDue(GroupSearch search) {
     return proposal != null
         || ++roundsSinceSearch >= ROUNDS_PER_SEARCH
         || search.presentCost() > NOTABLE_RISE * searchedCost;
@@ -265,7 +269,7 @@ final class Placer {
         .forEach(old -> all.add(new Group(old.scope(), List.of(), List.of(), old.share())));
     all.replaceAll(
         group -> {
-          long print = Report.print(group.scope());
+          long print = CopyReport.print(group.scope());
           List<String> leavers =
               reports.keySet().stream()
                   .filter(gateway -> report(gateway).held() == print && !isGone(gateway))

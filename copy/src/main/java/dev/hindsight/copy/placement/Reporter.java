@@ -1,8 +1,8 @@
 package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.Scope;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Decoder;
@@ -24,8 +24,8 @@ import java.util.function.Supplier;
  * Answers those who ask a gateway about its copy. Its traffic goes to the first planner that keeps
  * asking, so that at most one planner hears from a majority of the gateways.
  *
- * <p>A request is 0 for a {@link Report} alone, or a planner's place in their list, from 1, for the
- * traffic too.
+ * <p>A request is 0 for a {@link CopyReport} alone, or a planner's place in their list, from 1, for
+ * the traffic too.
  */
 public final class Reporter {
   private static final long ANSWER_MILLIS = 2_000;
@@ -55,8 +55,8 @@ public final class Reporter {
   }
 
   /** The reports of those gateways that answer in time. It waits. */
-  public static Map<String, Report> survey(Network network, List<String> gateways) {
-    return ask(network, gateways, 0, Report::decode);
+  public static Map<String, CopyReport> survey(Network network, List<String> gateways) {
+    return ask(network, gateways, 0, CopyReport::decode);
   }
 
   static <T> Map<String, T> ask(
@@ -97,7 +97,7 @@ public final class Reporter {
     return planner == asker;
   }
 
-  private Report report() {
+  private CopyReport report() {
     Catalog catalog = ledger.latest();
     if (catalog == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "the gateway is starting");
@@ -105,14 +105,14 @@ public final class Reporter {
     ServingCopies.Status status = copies.status();
     Sizes sizes = copies.sizes();
     long stores = settings.copiedStores(catalog.layout());
-    return new Report(
+    return new CopyReport(
         settings.limitBytes(),
         stores,
-        sizes.bytes(catalog, Scope.whole(stores)) <= settings.limitBytes(),
-        Report.print(status.scope()),
+        sizes.bytes(catalog, CopyScope.whole(stores)) <= settings.limitBytes(),
+        CopyReport.print(status.scope()),
         status.bytes(),
         status.building() != null,
-        Report.print(sizes.measuredScope()),
+        CopyReport.print(sizes.measuredScope()),
         sizes.measures(),
         sizes.wasMerged(),
         answers.get(),

@@ -53,7 +53,7 @@ final class Seating {
   }
 
   /** How many gateways each group gets. Each further one goes to the busiest. */
-  int[] seats(Workload.Split split, int groups) {
+  int[] seats(GroupCosts.Split split, int groups) {
     int[] seats = new int[groups];
     Arrays.fill(seats, leastHolders());
     for (int left = gateways.size() - groups * leastHolders(); left > 0 && groups > 0; left--) {

@@ -14,8 +14,8 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.Scope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Term;
 import java.util.HashMap;
@@ -48,7 +48,7 @@ class PlacerTest {
           0,
           PREDICATES);
   private long limit = 11 * bytes(scope(0));
-  private Function<Scope, Sizes.Measure> measure = _ -> Sizes.Measure.NONE;
+  private Function<CopyScope, Sizes.Measure> measure = _ -> Sizes.Measure.NONE;
   private Placer placer = new Placer(ZONES);
   private Groups groups = Groups.NONE;
 
@@ -56,8 +56,8 @@ class PlacerTest {
     return Term.iri("urn:p" + number);
   }
 
-  private static Scope scope(int... predicates) {
-    return new Scope(
+  private static CopyScope scope(int... predicates) {
+    return new CopyScope(
         0,
         IntStream.of(predicates)
             .boxed()
@@ -75,13 +75,13 @@ class PlacerTest {
         new CommitRecord(new WriteId(0, 0, 0), new int[] {0}, List.of(), effects, 0));
   }
 
-  private long bytes(Scope scope) {
+  private long bytes(CopyScope scope) {
     return Sizes.bytes(catalog, scope, _ -> Sizes.Measure.NONE);
   }
 
   /** One busy shape on predicate 0, and some families of shapes on 8 predicates each. */
-  private Traffic families(int... firsts) {
-    Traffic traffic = new Traffic();
+  private NeedCounts families(int... firsts) {
+    NeedCounts traffic = new NeedCounts();
     traffic.add(scope(0), 400 + random.nextInt(100), true);
     for (int first : firsts) {
       for (int at = 0; at < 8; at++) {
@@ -91,22 +91,23 @@ class PlacerTest {
     return traffic;
   }
 
-  private void round(Traffic traffic) {
-    Map<String, Report> reports = new HashMap<>();
+  private void round(NeedCounts traffic) {
+    Map<String, CopyReport> reports = new HashMap<>();
     for (String gateway : GATEWAYS) {
       if (!silent.contains(gateway)) {
-        Scope built = groups.of(gateway) == null ? Scope.whole(-1) : groups.of(gateway).scope();
-        boolean allFits = bytes(Scope.whole(1)) <= limit;
+        CopyScope built =
+            groups.of(gateway) == null ? CopyScope.whole(-1) : groups.of(gateway).scope();
+        boolean allFits = bytes(CopyScope.whole(1)) <= limit;
         reports.put(
             gateway,
-            new Report(
+            new CopyReport(
                 limit,
                 -1,
                 allFits,
                 held.getOrDefault(gateway, 0L),
                 0,
                 false,
-                Report.print(built),
+                CopyReport.print(built),
                 List.of(measure.apply(built)),
                 true,
                 List.of(),
@@ -122,7 +123,7 @@ class PlacerTest {
   }
 
   private void assertCovered(int... families) {
-    for (Scope needs : families(families).seen().keySet()) {
+    for (CopyScope needs : families(families).seen().keySet()) {
       assertTrue(groups.wanted().stream().anyMatch(group -> holds(group, needs)), needs::toString);
     }
     for (Group group : groups.wanted()) {
@@ -130,11 +131,11 @@ class PlacerTest {
     }
   }
 
-  private static boolean holds(Group group, Scope needs) {
+  private static boolean holds(Group group, CopyScope needs) {
     return needs.predicates().keySet().stream().allMatch(each -> group.scope().holds(0, each));
   }
 
-  private Map<String, Scope> scopes() {
+  private Map<String, CopyScope> scopes() {
     return GATEWAYS.stream()
         .collect(Collectors.toMap(name -> name, name -> groups.of(name).scope()));
   }
@@ -186,7 +187,7 @@ class PlacerTest {
     placer = new Placer(ZONES);
     rounds(Placer.ROUNDS_UNTIL_GONE / 2, 1, 9, 17);
     silent.clear();
-    IntStream.range(0, 100).forEach(_ -> round(new Traffic()));
+    IntStream.range(0, 100).forEach(_ -> round(new NeedCounts()));
 
     assertEquals(first, groups);
   }
@@ -194,8 +195,8 @@ class PlacerTest {
   @Test
   void aNewFamilyOfShapesTakesOverOnlyTheGatewaysOfTheOneThatEnded() {
     rounds(2, 1, 9, 17);
-    Map<String, Scope> before = scopes();
-    before.forEach((gateway, scope) -> held.put(gateway, Report.print(scope)));
+    Map<String, CopyScope> before = scopes();
+    before.forEach((gateway, scope) -> held.put(gateway, CopyReport.print(scope)));
 
     rounds(8, 1, 9, 25);
 
@@ -209,8 +210,8 @@ class PlacerTest {
             .flatMap(group -> group.leavers().stream())
             .collect(Collectors.toSet()));
 
-    scopes().forEach((gateway, scope) -> held.put(gateway, Report.print(scope)));
-    round(new Traffic());
+    scopes().forEach((gateway, scope) -> held.put(gateway, CopyReport.print(scope)));
+    round(new NeedCounts());
     assertTrue(groups.all().stream().allMatch(group -> group.leavers().isEmpty()));
     assertEquals(groups.wanted(), groups.all());
   }
@@ -221,7 +222,7 @@ class PlacerTest {
     IntStream.range(0, 2)
         .forEach(
             _ -> {
-              Traffic traffic = families(17, 25);
+              NeedCounts traffic = families(17, 25);
               traffic.seen().remove(scope(0));
               round(traffic);
             });
@@ -296,7 +297,7 @@ class PlacerTest {
     rounds(2, 1, 9);
     assertNotEquals(Groups.NONE, groups);
     limit *= 10;
-    round(new Traffic());
+    round(new NeedCounts());
     assertEquals(Groups.NONE, groups);
   }
 
@@ -311,7 +312,8 @@ class PlacerTest {
       Groups next =
           predicates == 0
               ? Groups.NONE
-              : new Groups(List.of(new Group(new Scope(0, many), GATEWAYS, List.of(), 1)), "why");
+              : new Groups(
+                  List.of(new Group(new CopyScope(0, many), GATEWAYS, List.of(), 1)), "why");
       for (Change change : GroupSettings.write(next, catalog.settings(), catalog.version())) {
         catalog = catalog.apply(change);
         assertTrue(List.of(before, next).contains(GroupSettings.read(catalog.settings())));
@@ -329,11 +331,11 @@ class PlacerTest {
         .forEach(change -> catalog = catalog.apply(change));
 
     assertEquals(groups.of("g1").scope(), assigned(new CopySettings(limit, Set.of())));
-    assertEquals(Scope.NOTHING, assigned(new CopySettings(limit, Set.of("a"))));
-    assertEquals(Scope.NOTHING, assigned(CopySettings.NONE));
+    assertEquals(CopyScope.NOTHING, assigned(new CopySettings(limit, Set.of("a"))));
+    assertEquals(CopyScope.NOTHING, assigned(CopySettings.NONE));
   }
 
-  private Scope assigned(CopySettings settings) {
+  private CopyScope assigned(CopySettings settings) {
     return new Membership("g1", GATEWAYS, settings).assign(catalog, new Sizes()).scope();
   }
 }

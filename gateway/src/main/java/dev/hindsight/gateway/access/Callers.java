@@ -67,7 +67,7 @@ public final class Callers {
   }
 
   private Caller holderOf(String secret, Exchange exchange, Supplier<Catalog> snapshot) {
-    String hash = Secrets.hash(secret);
+    String hash = TokenSecrets.hash(secret);
     if (hash.equals(rootHash)) {
       return new Caller(hash, EVERYTHING.name(), null);
     }

@@ -124,8 +124,8 @@ public final class Tokens {
     }
     makeRoom(grant.name(), catalog);
     Token token = new Token(grant, end, caller.name(), parent == null ? null : caller.identity());
-    String secret = Secrets.create();
-    set(storing(Secrets.hash(secret), token));
+    String secret = TokenSecrets.create();
+    set(storing(TokenSecrets.hash(secret), token));
     return new Made(secret, token.describe());
   }
 
@@ -206,8 +206,8 @@ public final class Tokens {
   public static List<Change.Setting> startingOver(String rootSecret, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
     return List.of(
-        revokingRoot(Secrets.hash(rootSecret)),
-        storing(Secrets.hash(newSecret), new Token(heir, null, null, null)));
+        revokingRoot(TokenSecrets.hash(rootSecret)),
+        storing(TokenSecrets.hash(newSecret), new Token(heir, null, null, null)));
   }
 
   private static Change.Setting storing(String hash, Token token) {

@@ -169,7 +169,7 @@ public final class Lane {
   private final Size size;
   private final Clock clock;
   private final Pace pace;
-  private final Demand demand;
+  private final ArrivalRate demand;
   private final Width width;
   private final RefusalSpacing spacing;
   private final HindsightException refusal;
@@ -189,7 +189,7 @@ public final class Lane {
     refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
     long now = clock.nanos();
     pace = new Pace(now);
-    demand = new Demand(now);
+    demand = new ArrivalRate(now);
     sheddingUntilNanos = now;
     spacing = new RefusalSpacing(now);
   }

@@ -1,12 +1,12 @@
 package dev.hindsight.gateway.audit;
 
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -8,6 +7,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.writer.Writer;
 import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
 

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.copy.placement.Demand;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Groups;
 import dev.hindsight.copy.placement.Membership;
+import dev.hindsight.copy.placement.ShapeDemand;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -175,7 +175,7 @@ public final class Forwarder {
       } catch (HindsightException _) {
         return null; // The query's own snapshot decides whether it is refused.
       }
-      Demand demand = demands.of(parsed.shape(), stores, known);
+      ShapeDemand demand = demands.of(parsed.shape(), stores, known);
       if (kind == Forward.Kind.RUN && !renewed) {
         demand.count();
       }
@@ -201,7 +201,7 @@ public final class Forwarder {
 
     private @Nullable Reply tryHolders(Forward forward, Groups groups, int[] covering) {
       Holders own = requireNonNull(holders.get(call.exchange().loop()));
-      List<Holder> tried = new ArrayList<>(1);
+      List<HolderLink> tried = new ArrayList<>(1);
       boolean refused = false;
       while (tried.size() < MOST_ATTEMPTS) {
         Holders.Seat seat = own.choose(groups, covering, tried);
@@ -251,7 +251,7 @@ public final class Forwarder {
 
   /** Null if the holder failed in a way that another need not. */
   private static @Nullable Decoder ask(
-      Holder holder, Forward.Kind kind, Call call, Forward forward) {
+      HolderLink holder, Forward.Kind kind, Call call, Forward forward) {
     call.deadline().check();
     long id = ThreadLocalRandom.current().nextLong();
     long leftMillis = Math.max(0, call.deadline().remainingMillis()) + 1;

@@ -36,10 +36,10 @@ final class Holders {
 
   /** A holder as a member of one group. */
   static final class Seat {
-    final Holder holder;
+    final HolderLink holder;
     private long restUntilNanos = System.nanoTime();
 
-    private Seat(Holder holder) {
+    private Seat(HolderLink holder) {
       this.holder = holder;
     }
 
@@ -52,7 +52,7 @@ final class Holders {
   private final Network network;
   private final EventExecutor loop;
   private final int place;
-  private final Map<String, Holder> byName = new HashMap<>();
+  private final Map<String, HolderLink> byName = new HashMap<>();
   private Groups groups = Groups.NONE;
   private Seat[][] seats = {};
   private boolean ticking;
@@ -70,7 +70,7 @@ final class Holders {
    *
    * @param tried those that are not to be asked again
    */
-  @Nullable Seat choose(Groups now, int[] covering, List<Holder> tried) {
+  @Nullable Seat choose(Groups now, int[] covering, List<HolderLink> tried) {
     if (now != groups) {
       groups = now;
       seats = now.all().stream().map(this::seatsOf).toArray(Seat[][]::new);
@@ -87,7 +87,7 @@ final class Holders {
 
   /** Each group is as likely as it is large, which is how the planners reckon its load. */
   private @Nullable Seat draw(
-      int[] covering, List<Holder> tried, @Nullable Holder drawn, long nowNanos) {
+      int[] covering, List<HolderLink> tried, @Nullable HolderLink drawn, long nowNanos) {
     Seat chosen = null;
     int total = 0;
     for (int number : covering) {
@@ -112,7 +112,7 @@ final class Holders {
 
   private Seat[] seatsOf(Group group) {
     return Stream.concat(nearest(group.holders(), KNOWN), nearest(group.leavers(), KNOWN_LEAVERS))
-        .map(name -> new Seat(byName.computeIfAbsent(name, _ -> new Holder(name, network))))
+        .map(name -> new Seat(byName.computeIfAbsent(name, _ -> new HolderLink(name, network))))
         .toArray(Seat[]::new);
   }
 
@@ -136,7 +136,7 @@ final class Holders {
     spills = Math.min(MOST_SPILLS, spills + SPILL_SHARE);
     if (!ticking) {
       ticking = true;
-      loop.schedule(this::tick, Holder.TICK_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::tick, HolderLink.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -149,12 +149,12 @@ final class Holders {
 
   private void tick() {
     boolean waiting = false;
-    for (Holder holder : List.copyOf(byName.values())) {
+    for (HolderLink holder : List.copyOf(byName.values())) {
       waiting |= holder.tick();
     }
     ticking = waiting;
     if (waiting) {
-      loop.schedule(this::tick, Holder.TICK_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::tick, HolderLink.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 }

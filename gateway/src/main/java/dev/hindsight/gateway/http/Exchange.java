@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.Deadline;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -44,7 +44,7 @@ public final class Exchange {
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final HttpRequest request;
   private final RequestBody body;
   private final Response response;
@@ -62,7 +62,7 @@ public final class Exchange {
   private @Nullable Map<String, Object> notes;
   private long budgetBytes;
 
-  Exchange(Connection connection, HttpRequest request) {
+  Exchange(ClientConnection connection, HttpRequest request) {
     this.connection = connection;
     this.request = request;
     if (!request.uri().startsWith("/")) {

@@ -98,7 +98,7 @@ public final class HttpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new HttpServerCodec(limits, MAX_PIPELINED),
-                            new Connection(channel, budget, handler));
+                            new ClientConnection(channel, budget, handler));
                   }
                 })
             .bind(address)
@@ -127,7 +127,7 @@ public final class HttpServer implements AutoCloseable {
    */
   public void drain(Duration limit) {
     stopAccepting();
-    eachConnection(Connection::drain);
+    eachConnection(ClientConnection::drain);
     if (!connections.newCloseFuture().awaitUninterruptibly(limit.toMillis())) {
       var stopping = new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
       eachConnection(connection -> connection.interrupt(stopping));
@@ -154,13 +154,14 @@ public final class HttpServer implements AutoCloseable {
     loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
   }
 
-  private void eachConnection(Consumer<Connection> action) {
+  private void eachConnection(Consumer<ClientConnection> action) {
     for (Channel channel : connections) {
       channel
           .eventLoop()
           .execute(
               () ->
-                  Optional.ofNullable(channel.pipeline().get(Connection.class)).ifPresent(action));
+                  Optional.ofNullable(channel.pipeline().get(ClientConnection.class))
+                      .ifPresent(action));
     }
   }
 

@@ -19,7 +19,7 @@ public final class RequestBody extends InputStream {
 
   private static final byte[] NOTHING = {};
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final ArrayDeque<byte[]> pieces = new ArrayDeque<>(2);
   private int offset;
   private int waitingBytes;
@@ -28,7 +28,7 @@ public final class RequestBody extends InputStream {
   private @Nullable HindsightException failure;
   private @Nullable CompletableFuture<Void> reader;
 
-  RequestBody(Connection connection) {
+  RequestBody(ClientConnection connection) {
     this.connection = connection;
   }
 

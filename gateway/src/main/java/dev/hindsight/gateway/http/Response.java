@@ -43,7 +43,7 @@ public final class Response {
     ENDED
   }
 
-  private final Connection connection;
+  private final ClientConnection connection;
   private final Channel channel;
   private final HttpRequest request;
   private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
@@ -54,7 +54,7 @@ public final class Response {
   private @Nullable Gzip gzip;
   private @Nullable HeldAnswer held;
 
-  Response(Connection connection, HttpRequest request) {
+  Response(ClientConnection connection, HttpRequest request) {
     this.connection = connection;
     this.channel = connection.channel;
     this.request = request;

@@ -2,7 +2,7 @@ package dev.hindsight.gateway.outbound;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.Deadline;
+import dev.hindsight.operators.Deadline;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;

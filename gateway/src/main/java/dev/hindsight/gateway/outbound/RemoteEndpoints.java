@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Deadline;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.rdf.BlankLabels;
 import dev.hindsight.rdf.Nodes;

@@ -2,16 +2,16 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
-import dev.hindsight.copy.Scope;
 import dev.hindsight.copy.ServingCopies;
-import dev.hindsight.copy.placement.Demand;
+import dev.hindsight.copy.placement.CopyReport;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Group;
 import dev.hindsight.copy.placement.Groups;
 import dev.hindsight.copy.placement.Membership;
-import dev.hindsight.copy.placement.Report;
 import dev.hindsight.copy.placement.Reporter;
+import dev.hindsight.copy.placement.ShapeDemand;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
@@ -63,7 +63,7 @@ public record CopyRoutes(
   }
 
   private Map<String, Object> overview(
-      Catalog catalog, Groups groups, Map<String, Report> reports) {
+      Catalog catalog, Groups groups, Map<String, CopyReport> reports) {
     Map<String, Object> answers = new LinkedHashMap<>();
     for (Served by : Served.values()) {
       answers.put(by.label(), answers(reports.values(), by));
@@ -107,7 +107,7 @@ public record CopyRoutes(
         "predicates", predicates(catalog, group.scope()));
   }
 
-  private static List<Map<String, Object>> predicates(Catalog catalog, Scope scope) {
+  private static List<Map<String, Object>> predicates(Catalog catalog, CopyScope scope) {
     return catalog.summary().predicates().stream()
         .sorted()
         .filter(predicate -> (scope.stores(predicate) & catalog.summary().stores(predicate)) != 0)
@@ -128,7 +128,8 @@ public record CopyRoutes(
         .toList();
   }
 
-  private static Map<String, Object> gateway(String name, Groups groups, @Nullable Report report) {
+  private static Map<String, Object> gateway(
+      String name, Groups groups, @Nullable CopyReport report) {
     Group own = groups.of(name);
     String state =
         report == null
@@ -137,7 +138,7 @@ public record CopyRoutes(
                 ? "building"
                 : report.bytes() == 0
                     ? "empty"
-                    : own != null && report.held() != Report.print(own.scope())
+                    : own != null && report.held() != CopyReport.print(own.scope())
                         ? "outdated"
                         : "serving";
     return Json.object(
@@ -150,11 +151,11 @@ public record CopyRoutes(
         "why", report == null ? "" : report.reason());
   }
 
-  private static long answers(Collection<Report> reports, Served by) {
+  private static long answers(Collection<CopyReport> reports, Served by) {
     return reports.stream().mapToLong(report -> report.answers().get(by.ordinal())).sum();
   }
 
-  private static double percentWithNoStore(Collection<Report> reports) {
+  private static double percentWithNoStore(Collection<CopyReport> reports) {
     long all = reports.stream().flatMap(each -> each.answers().stream()).mapToLong(n -> n).sum();
     long asking = answers(reports, Served.MIXED) + answers(reports, Served.STORES);
     return percent((double) (all - asking) / Math.max(1, all));
@@ -213,7 +214,7 @@ public record CopyRoutes(
       return "copies are switched off";
     }
     Catalog catalog = query.catalog();
-    Demand demand = demands.of(query.shape(), query.stores(), catalog);
+    ShapeDemand demand = demands.of(query.shape(), query.stores(), catalog);
     long barred = demand.needs().anyStores() & ~settings.copiedStores(catalog.layout());
     if (barred != 0) {
       return "it reads what may not be copied: " + names(stores(catalog, barred));

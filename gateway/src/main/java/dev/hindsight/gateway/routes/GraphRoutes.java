@@ -2,7 +2,6 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -18,10 +17,11 @@ import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.Rollback;
-import dev.hindsight.gateway.write.Upload;
+import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.writer.Write;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
@@ -53,15 +53,15 @@ final class GraphRoutes {
     }
     String named = call.parameters().one("graph");
     Term graph =
-        named != null && BLANK.matcher(named).matches() && Upload.keepsLabels(call)
+        named != null && BLANK.matcher(named).matches() && UploadedFiles.keepsLabels(call)
             ? Term.blank(named.substring("_:".length()))
             : Objects.requireNonNullElse(graphOf(call), commits.store().graph());
     boolean oneGraph = named != null || call.parameters().one("default") != null;
-    Upload.Mode mode =
+    UploadedFiles.Mode mode =
         !replacing
-            ? Upload.Mode.ADD
-            : oneGraph ? Upload.Mode.REPLACE_GRAPH : Upload.Mode.REPLACE_STORE;
-    exchange.response().json(200, Upload.run(call, commits, graph, mode, null));
+            ? UploadedFiles.Mode.ADD
+            : oneGraph ? UploadedFiles.Mode.REPLACE_GRAPH : UploadedFiles.Mode.REPLACE_STORE;
+    exchange.response().json(200, UploadedFiles.run(call, commits, graph, mode, null));
   }
 
   static void rollback(Call call) {
@@ -172,7 +172,7 @@ final class GraphRoutes {
   private void read(Call call) {
     Exchange exchange = call.exchange();
 
-    call.enter(Admission.Kind.LIGHT, description(call), Upload.USUAL_TIMEOUT_MILLIS);
+    call.enter(Admission.Kind.LIGHT, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     Term graph = graphOf(call);
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
@@ -228,13 +228,18 @@ final class GraphRoutes {
         .response()
         .json(
             status,
-            Upload.run(call, commits, graph, replacing ? Upload.Mode.PUT : Upload.Mode.ADD, base));
+            UploadedFiles.run(
+                call,
+                commits,
+                graph,
+                replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD,
+                base));
   }
 
   private static Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
-    call.enter(Admission.Kind.LOAD, description(call), Upload.USUAL_TIMEOUT_MILLIS);
+    call.enter(Admission.Kind.LOAD, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     call.renewCatalog();
     return commits;
   }

@@ -7,18 +7,18 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.BulkLoad;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.access.Secrets;
+import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Write;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -89,9 +89,9 @@ public final class Commits {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
     }
-    return Secrets.hash(call.caller().identity() + " " + given).substring(0, 32)
+    return TokenSecrets.hash(call.caller().identity() + " " + given).substring(0, 32)
         + " "
-        + Secrets.hash(content.get()).substring(0, 16);
+        + TokenSecrets.hash(content.get()).substring(0, 16);
   }
 
   boolean hasKey() {

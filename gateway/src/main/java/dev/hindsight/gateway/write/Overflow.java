@@ -2,13 +2,13 @@ package dev.hindsight.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.commit.BulkLoad;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Write;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -2,13 +2,13 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.Write;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -380,7 +380,7 @@ final class UpdateRun {
   private List<Quad> fetch(String address, Term usualGraph) {
     Fetcher.Fetched<byte[]> fetched =
         call.backend().fetcher().fetch(address, ACCEPT, call.deadline());
-    Syntax syntax = Upload.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
+    Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
     List<Quad> quads = new ArrayList<>();
     QuadSink sink =
         (subject, predicate, object, graph) ->
@@ -391,7 +391,7 @@ final class UpdateRun {
                         predicate.toTerm(),
                         object.toTerm(),
                         graph == null ? usualGraph : graph.toTerm())));
-    Upload.readerFor(call)
+    UploadedFiles.readerFor(call)
         .read(
             new ByteArrayInputStream(fetched.body()),
             new Document(address, syntax, fetched.address().toString(), null),

@@ -1,7 +1,6 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.commit.Write;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
@@ -11,6 +10,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;

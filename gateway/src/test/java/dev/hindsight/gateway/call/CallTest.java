@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.commit.Writer;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
@@ -24,6 +23,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;

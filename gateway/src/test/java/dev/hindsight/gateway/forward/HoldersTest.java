@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.copy.Scope;
+import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.placement.Group;
 import dev.hindsight.copy.placement.Groups;
 import dev.hindsight.wire.Network;
@@ -23,7 +23,7 @@ class HoldersTest implements Network {
   private static final List<String> NAMES =
       IntStream.range(0, 30).mapToObj(at -> (at < 10 ? "near" : "far") + at).toList();
   private static final Groups GROUPS =
-      new Groups(List.of(new Group(Scope.whole(1), NAMES, List.of(), 1)), "");
+      new Groups(List.of(new Group(CopyScope.whole(1), NAMES, List.of(), 1)), "");
   private static final int[] COVERING = {0};
 
   private final List<CompletableFuture<byte[]>> calls = new ArrayList<>();
@@ -70,7 +70,7 @@ class HoldersTest implements Network {
   @Test
   void theLessBusyIsChosen() {
     Holders holders = at(0);
-    Holder busy = holders.choose(GROUPS, COVERING, List.of()).holder;
+    HolderLink busy = holders.choose(GROUPS, COVERING, List.of()).holder;
     busy.send(new byte[0], 1000);
     assertFalse(chosen(holders).contains(busy.name));
   }
@@ -78,7 +78,7 @@ class HoldersTest implements Network {
   @Test
   void itTriesAFewHoldersAndLastAFarOne() {
     Holders holders = at(0);
-    List<Holder> tried = new ArrayList<>();
+    List<HolderLink> tried = new ArrayList<>();
     IntStream.range(0, 4).forEach(_ -> tried.add(holders.choose(GROUPS, COVERING, tried).holder));
     assertNull(holders.choose(GROUPS, COVERING, tried));
     assertEquals(1, tried.stream().filter(holder -> holder.name.startsWith("far")).count());
@@ -86,7 +86,7 @@ class HoldersTest implements Network {
 
   @Test
   void aSlowQueryIsWaitedForButAPausedHolderIsNot() {
-    Holder holder = new Holder("other", this);
+    HolderLink holder = new HolderLink("other", this);
     CompletableFuture<byte[]> reply = holder.send(new byte[0], 60_000);
     for (int tick = 0; tick < 100; tick++) {
       holder.tick();

@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.gateway.TestServer;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.Deadline;
 import dev.hindsight.gateway.TestServer;
+import dev.hindsight.operators.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

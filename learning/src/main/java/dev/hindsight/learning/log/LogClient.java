@@ -2,8 +2,8 @@ package dev.hindsight.learning.log;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.learning.history.Batch;
 import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.LogBatch;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.wire.Network;
@@ -92,9 +92,9 @@ public final class LogClient {
   private final class Link {
     final int partition;
     final List<String> holders;
-    final Outbox outbox = new Outbox();
+    final UnsentRecords outbox = new UnsentRecords();
     SharedFanOuts heard = SharedFanOuts.NONE;
-    @Nullable Batch sending;
+    @Nullable LogBatch sending;
     boolean failing;
     long sentAtNanos;
     boolean fetching;
@@ -109,12 +109,12 @@ public final class LogClient {
     }
 
     void send() {
-      Batch batch = sending != null || holders.isEmpty() ? null : outbox.next();
+      LogBatch batch = sending != null || holders.isEmpty() ? null : outbox.next();
       if (batch == null) {
         return;
       }
       sending = batch;
-      Encoder request = Request.APPEND.start();
+      Encoder request = PlannerRequest.APPEND.start();
       batch.write(request);
       byte[] bytes = request.toBytes();
       CompletableFuture.allOf(
@@ -125,7 +125,7 @@ public final class LogClient {
           .whenCompleteAsync((_, _) -> finished(batch), thread);
     }
 
-    void acknowledged(Batch batch) {
+    void acknowledged(LogBatch batch) {
       if (sending == batch) {
         outbox.acknowledge(batch);
         failing = false;
@@ -136,7 +136,7 @@ public final class LogClient {
       }
     }
 
-    void finished(Batch batch) {
+    void finished(LogBatch batch) {
       if (sending == batch) {
         failing = true;
         sending = null;
@@ -152,7 +152,7 @@ public final class LogClient {
       }
       fetching = true;
       fetchedAtNanos = nowNanos;
-      byte[] request = Request.FETCH.start().number(partition).fixed(cursor).toBytes();
+      byte[] request = PlannerRequest.FETCH.start().number(partition).fixed(cursor).toBytes();
       call(holders.get(Math.floorMod(source, holders.size())), request)
           .thenAcceptAsync(reply -> hear(Publication.read(new Decoder(reply))), thread)
           .whenCompleteAsync(

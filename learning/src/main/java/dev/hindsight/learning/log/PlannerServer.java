@@ -4,7 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.learning.history.Batch;
+import dev.hindsight.learning.history.LogBatch;
 import dev.hindsight.learning.history.ShapeHistory;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.wire.Network;
@@ -45,7 +45,7 @@ public final class PlannerServer implements AutoCloseable {
   private final Network network;
   private final Partitions partitions;
   private final Predictor predictor;
-  private final LogFile file;
+  private final StatisticsFile file;
   private final List<CompletableFuture<byte[]>> unsynced = new ArrayList<>();
   private final Map<Integer, SharedFanOuts> pooled = new HashMap<>();
   private long pooledAtNanos = System.nanoTime();
@@ -57,7 +57,7 @@ public final class PlannerServer implements AutoCloseable {
     this.network = network;
     partitions = new Partitions(planners);
     predictor = new Predictor(partitions);
-    file = new LogFile(directory.resolve("statistics.log"));
+    file = new StatisticsFile(directory.resolve("statistics.log"));
   }
 
   /**
@@ -100,7 +100,7 @@ public final class PlannerServer implements AutoCloseable {
           if (in.bool()) {
             predictor.merge(ShapeHistory.read(in));
           } else {
-            predictor.add(Batch.read(in));
+            predictor.add(LogBatch.read(in));
           }
         });
     sync();
@@ -126,15 +126,15 @@ public final class PlannerServer implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> handle(Decoder in) {
-    return switch (in.oneOf(Request.values())) {
-      case APPEND -> append(Batch.read(in));
+    return switch (in.oneOf(PlannerRequest.values())) {
+      case APPEND -> append(LogBatch.read(in));
       case FETCH ->
           CompletableFuture.completedFuture(fetch(in.below(partitions.count()), in.fixed()));
       case REPAIR -> CompletableFuture.completedFuture(predictor.repairs(in.natural(), in));
     };
   }
 
-  private CompletableFuture<byte[]> append(Batch batch) {
+  private CompletableFuture<byte[]> append(LogBatch batch) {
     if (predictor.add(batch)) {
       Encoder record = new Encoder().bool(false);
       batch.write(record);
@@ -160,7 +160,7 @@ public final class PlannerServer implements AutoCloseable {
   }
 
   private void repair(int partition, String peer) {
-    Encoder request = Request.REPAIR.start().number(partition);
+    Encoder request = PlannerRequest.REPAIR.start().number(partition);
     predictor.writeDigests(partition, request);
     network
         .call(peer, Service.PLANNER, request.toBytes(), REPAIR_MILLIS)

@@ -3,8 +3,8 @@ package dev.hindsight.learning.log;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.learning.history.Batch;
 import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.LogBatch;
 import dev.hindsight.learning.history.ShapeHistory;
 import dev.hindsight.learning.history.SharedFanOuts;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class Predictor {
   }
 
   /** Returns false for a batch that was taken before. */
-  boolean add(Batch batch) {
+  boolean add(LogBatch batch) {
     if (batch.sequence() <= lastSequence.getOrDefault(batch.origin(), 0L)) {
       return false;
     }

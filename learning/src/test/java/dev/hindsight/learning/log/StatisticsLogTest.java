@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.learning.history.Batch;
 import dev.hindsight.learning.history.Changes;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.FanOut;
+import dev.hindsight.learning.history.LogBatch;
 import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
@@ -127,7 +127,7 @@ class StatisticsLogTest {
   void damageAnywhereYieldsOnlyAPrefixOfTheRecords() throws IOException {
     Path path = folder.resolve("file");
     List<String> records = List.of("first", "second", "third");
-    try (LogFile file = new LogFile(path)) {
+    try (StatisticsFile file = new StatisticsFile(path)) {
       file.rewrite(records.stream().map(record -> record.getBytes(UTF_8)).iterator());
     }
     byte[] intact = Files.readAllBytes(path);
@@ -136,7 +136,7 @@ class StatisticsLogTest {
       flipped[at] ^= 0x40;
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(intact, at))) {
         List<String> read = new ArrayList<>();
-        new LogFile(Files.write(path, damaged))
+        new StatisticsFile(Files.write(path, damaged))
             .replay(record -> read.add(new String(record, UTF_8)));
         assertTrue(read.size() < records.size());
         assertEquals(records.subList(0, read.size()), read);
@@ -146,8 +146,8 @@ class StatisticsLogTest {
 
   @Test
   void aFloodShedsFoldedSamplesAndCountsThemButKeepsTrials() {
-    Outbox outbox = new Outbox();
-    for (int i = 0; i < 3 * Outbox.MAX_FOLDED; i++) {
+    UnsentRecords outbox = new UnsentRecords();
+    for (int i = 0; i < 3 * UnsentRecords.MAX_FOLDED; i++) {
       outbox.offer(sample(Sample.Kind.FOLDED, "hot"));
     }
     outbox.offer(sample(Sample.Kind.TRIAL, "tried"));
@@ -157,14 +157,15 @@ class StatisticsLogTest {
       outbox.acknowledge(outbox.next());
     }
     assertEquals(
-        new LogClient.Counts(8L * (Outbox.MAX_FOLDED + 1), 16L * Outbox.MAX_FOLDED, 0, 0),
+        new LogClient.Counts(
+            8L * (UnsentRecords.MAX_FOLDED + 1), 16L * UnsentRecords.MAX_FOLDED, 0, 0),
         outbox.counts());
   }
 
   @Test
   void aBatchThatIsSentAgainCountsOnce() {
     Predictor predictor = new Predictor(new Partitions(THREE));
-    Batch batch = new Batch(5, 1, List.of(), List.of(sample(Sample.Kind.RARE, "shape")));
+    LogBatch batch = new LogBatch(5, 1, List.of(), List.of(sample(Sample.Kind.RARE, "shape")));
 
     assertTrue(predictor.add(batch));
     assertFalse(predictor.add(batch));
@@ -174,10 +175,10 @@ class StatisticsLogTest {
   @Test
   void aFloodOfOneOffShapesIsBoundedAndLosesNoDecision() {
     Predictor predictor = new Predictor(new Partitions(THREE));
-    predictor.add(new Batch(5, 1, List.of(decision("kept", 1, "plan")), List.of()));
+    predictor.add(new LogBatch(5, 1, List.of(decision("kept", 1, "plan")), List.of()));
     for (int shape = 0; shape < 30_000; shape++) {
       predictor.add(
-          new Batch(5, 2 + shape, List.of(), List.of(sample(Sample.Kind.RARE, "once" + shape))));
+          new LogBatch(5, 2 + shape, List.of(), List.of(sample(Sample.Kind.RARE, "once" + shape))));
     }
 
     assertTrue(predictor.shapes().count() <= 10_001);

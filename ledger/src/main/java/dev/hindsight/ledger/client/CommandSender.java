@@ -5,9 +5,9 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.Receipt;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.wire.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ public final class CommandSender {
     final byte[] command;
     final boolean patient;
     final long lastTick;
-    final List<Route> openAt = new ArrayList<>(1);
+    final List<CommandTarget> openAt = new ArrayList<>(1);
     boolean queued;
     boolean unanswered;
 
@@ -64,12 +64,12 @@ public final class CommandSender {
     }
   }
 
-  private record Bunch(long number, Route route, List<Parcel> parcels, long sentTick) {}
+  private record Bunch(long number, CommandTarget route, List<Parcel> parcels, long sentTick) {}
 
   private final Network network;
   private final Scheduler home;
   private final Relays relays;
-  private final List<Route> routes;
+  private final List<CommandTarget> routes;
   private final long gapMicros;
   private final long limitMillis;
   private final Consumer<String> onLeader;
@@ -77,7 +77,7 @@ public final class CommandSender {
   private final Deque<Parcel> byAge = new ArrayDeque<>();
   private final Deque<Parcel> queue = new ArrayDeque<>();
   private final Map<Long, Bunch> open = new LinkedHashMap<>();
-  private @Nullable Route route;
+  private @Nullable CommandTarget route;
   private int commands;
   private long bytes;
   private long bunches;
@@ -105,12 +105,13 @@ public final class CommandSender {
     this.network = network;
     this.home = home;
     this.relays = relays;
-    routes = Route.inOrder(relays.used(), members);
+    routes = CommandTarget.inOrder(relays.used(), members);
     this.gapMicros = gapMicros;
     this.limitMillis = limitMillis;
     this.onLeader = onLeader;
     search =
-        new RouteSearch(routes, relays, asked -> call(asked, Request.SUBMIT.begin()), this::found);
+        new RouteSearch(
+            routes, relays, asked -> call(asked, LedgerRequest.SUBMIT.begin()), this::found);
     sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
   }
 
@@ -164,7 +165,7 @@ public final class CommandSender {
 
   private void depart() {
     departing = false;
-    Route to = route;
+    CommandTarget to = route;
     if (to == null
         || open.values().stream().filter(bunch -> bunch.route.equals(to)).count()
             >= MAX_OPEN_BUNCHES) {
@@ -172,8 +173,8 @@ public final class CommandSender {
     }
     Encoder request =
         (queue.stream().allMatch(parcel -> parcel.patient)
-                ? Request.SUBMIT_PATIENTLY
-                : Request.SUBMIT)
+                ? LedgerRequest.SUBMIT_PATIENTLY
+                : LedgerRequest.SUBMIT)
             .begin();
     List<Parcel> parcels = new ArrayList<>();
     while (!queue.isEmpty()
@@ -198,7 +199,7 @@ public final class CommandSender {
     departSoon();
   }
 
-  private CompletableFuture<byte[]> call(Route to, Encoder request) {
+  private CompletableFuture<byte[]> call(CommandTarget to, Encoder request) {
     return network
         .call(to.node(), to.service(), request.toBytes(), limitMillis)
         .whenCompleteAsync((_, _) -> {}, home);
@@ -274,7 +275,7 @@ public final class CommandSender {
     return true;
   }
 
-  private void found(Route taker) {
+  private void found(CommandTarget taker) {
     if (taker.isRelay()) {
       relays.heard();
     }
@@ -285,7 +286,7 @@ public final class CommandSender {
   }
 
   private void repeatOverdue() {
-    Route to = route;
+    CommandTarget to = route;
     for (Bunch bunch : open.values()) {
       if (to != null && !bunch.route.equals(to) && ticks - bunch.sentTick >= OVERDUE_TICKS) {
         bunch.parcels.stream().filter(parcel -> !parcel.openAt.contains(to)).forEach(this::enqueue);
@@ -333,8 +334,8 @@ public final class CommandSender {
   }
 
   private void doubtRoute() {
-    Route to = route;
-    Route first = routes.getFirst();
+    CommandTarget to = route;
+    CommandTarget first = routes.getFirst();
     if (to == null) {
       search.begin(first);
     } else if (open.values().stream()

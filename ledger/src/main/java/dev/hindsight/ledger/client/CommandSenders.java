@@ -2,8 +2,8 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ public final class CommandSenders {
 
   /** {@code readers} are told which member leads, so that their rounds leave it alone. */
   public CommandSenders(
-      Network network, Members readers, Relays relays, long gapMicros, long limitMillis) {
+      Network network, MemberCalls readers, Relays relays, long gapMicros, long limitMillis) {
     this.network = network;
     List<String> members = readers.preferred();
     maker =
@@ -39,7 +39,7 @@ public final class CommandSenders {
 
   /** Runs a task on a sender's thread. The result completes on the caller's loop. */
   public <T> CompletableFuture<T> with(Function<CommandSender, CompletableFuture<T>> task) {
-    ScheduledExecutorService caller = Timers.current();
+    ScheduledExecutorService caller = LoopTimers.current();
     ScheduledExecutorService home = requireNonNullElse(network.sideLoop(), caller);
     return CompletableFuture.completedFuture(byLoop.computeIfAbsent(home, maker))
         .thenComposeAsync(task, new Scheduler.Loop(home))

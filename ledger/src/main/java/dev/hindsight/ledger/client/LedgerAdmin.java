@@ -10,9 +10,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -55,10 +55,10 @@ public final class LedgerAdmin {
       Set<WriteId> staged,
       List<Command.UsedKey> keys) {}
 
-  private final Members members;
+  private final MemberCalls members;
 
   public LedgerAdmin(Network network, List<String> members) {
-    this.members = new Members(network, members);
+    this.members = new MemberCalls(network, members);
   }
 
   /** Of the members that answer. */
@@ -105,7 +105,7 @@ public final class LedgerAdmin {
             newestKeys(replicas));
     byte[] request =
         Codec.command(
-                Request.OVERRIDE
+                LedgerRequest.OVERRIDE
                     .begin()
                     .list(present, Encoder::string)
                     .list(goneStores, Encoder::string),

@@ -3,10 +3,10 @@ package dev.hindsight.ledger.client;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.protocol.AnyMemberRequest;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
-import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -25,7 +25,7 @@ public sealed interface LookUp {
 
     @Override
     public Encoder begin() {
-      return Request.COMMITS.begin().number(shard).signed(after);
+      return LedgerRequest.COMMITS.begin().number(shard).signed(after);
     }
 
     @Override
@@ -42,7 +42,7 @@ public sealed interface LookUp {
 
     @Override
     public Encoder begin() {
-      return Request.LAYOUT.begin();
+      return LedgerRequest.LAYOUT.begin();
     }
 
     /** Every node waits for this all the time, so another is asked only halfway through. */
@@ -61,7 +61,7 @@ public sealed interface LookUp {
   /** For how long silence is expected. */
   long slackMillis();
 
-  private <T> CompletableFuture<T> askMembers(Members members, Function<Decoder, T> reader) {
+  private <T> CompletableFuture<T> askMembers(MemberCalls members, Function<Decoder, T> reader) {
     return new AnyMemberRequest<>(
             members, toBytes(), slackMillis() + MEMBER_PATIENCE_MILLIS, limitMillis(), reader)
         .run();
@@ -69,10 +69,10 @@ public sealed interface LookUp {
 
   /** One that is held goes to two relays from the start, since its silence will prove nothing. */
   default <T> CompletableFuture<T> ask(
-      Relays relays, Members members, Function<Decoder, T> reader) {
+      Relays relays, MemberCalls members, Function<Decoder, T> reader) {
     return new RelayedRequest<>(
             relays,
-            Timers.current(),
+            LoopTimers.current(),
             new RelayedRequest.Patience(
                 TimeUnit.MILLISECONDS.toNanos(RELAY_PATIENCE_MILLIS),
                 TimeUnit.MILLISECONDS.toNanos(slackMillis()),

@@ -6,10 +6,10 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.protocol.Request;
-import dev.hindsight.ledger.protocol.Timers;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,7 +49,7 @@ final class ReadRound {
 
   private static final long CALL_TIMEOUT_MILLIS = 10_000;
 
-  private final Members members;
+  private final MemberCalls members;
   private final CatalogCopy copy;
   private final long readerId;
   private final long returnedBefore;
@@ -69,7 +69,7 @@ final class ReadRound {
   private String lastFailure = "no reply in time";
 
   ReadRound(
-      Members members,
+      MemberCalls members,
       CatalogCopy copy,
       long readerId,
       long returnedBefore,
@@ -119,12 +119,14 @@ final class ReadRound {
     Long itsVersion = known.get(member);
     News writeBack = itsVersion == null || chosen == null ? News.NONE : copy.after(itsVersion);
     byte[] request =
-        writeBack.encode(Request.READ.begin().fixed(readerId).signed(copy.version())).toBytes();
+        writeBack
+            .encode(LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()))
+            .toBytes();
     members
         .call(member, request, CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (reply, failure) ->
-                Timers.run(
+                LoopTimers.run(
                     home,
                     () -> {
                       awaited.remove(member);

@@ -2,7 +2,7 @@ package dev.hindsight.ledger.client;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,7 +66,7 @@ final class RelayedRequest<T> {
     if (relays.used().isEmpty()) {
       return direct.get();
     }
-    Timers.run(home, this::step);
+    LoopTimers.run(home, this::step);
     return result;
   }
 
@@ -88,7 +88,9 @@ final class RelayedRequest<T> {
     newest = null;
     relays.noneHelped();
     if (relays.mayBeBypassed()) {
-      direct.get().whenComplete((answer, failure) -> Timers.run(home, () -> end(answer, failure)));
+      direct
+          .get()
+          .whenComplete((answer, failure) -> LoopTimers.run(home, () -> end(answer, failure)));
     } else if (rests++ == RESTS) {
       result.completeExceptionally(
           new HindsightException(
@@ -117,7 +119,7 @@ final class RelayedRequest<T> {
     through
         .apply(relay)
         .whenComplete(
-            (answer, failure) -> Timers.run(home, () -> returned(relay, answer, failure)));
+            (answer, failure) -> LoopTimers.run(home, () -> returned(relay, answer, failure)));
   }
 
   private void returned(String relay, T answer, @Nullable Throwable failure) {

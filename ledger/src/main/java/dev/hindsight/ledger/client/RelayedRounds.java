@@ -4,8 +4,8 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,7 +47,7 @@ final class RelayedRounds {
   }
 
   private CompletableFuture<ReadRound.Result> ask(String relay) {
-    byte[] request = Request.READ.begin().fixed(readerId).signed(copy.version()).toBytes();
+    byte[] request = LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).toBytes();
     long confirmedBefore = confirmed.get();
     return relays
         .call(relay, request, CALL_TIMEOUT_MILLIS)

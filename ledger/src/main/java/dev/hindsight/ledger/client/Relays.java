@@ -1,6 +1,6 @@
 package dev.hindsight.ledger.client;
 
-import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.Comparator;
@@ -130,7 +130,7 @@ public final class Relays {
         (relay, suspicion) -> {
           if (suspicion.ticks >= suspicion.nextPingTick) {
             suspicion.nextPingTick = Long.MAX_VALUE;
-            call(relay, Request.STATUS.begin().toBytes(), PING_TIMEOUT_MILLIS)
+            call(relay, LedgerRequest.STATUS.begin().toBytes(), PING_TIMEOUT_MILLIS)
                 .whenComplete((_, failure) -> pinged(suspicion, failure == null));
           }
         });

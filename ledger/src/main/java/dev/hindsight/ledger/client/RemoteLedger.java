@@ -12,9 +12,9 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Pacer;
-import dev.hindsight.ledger.protocol.Timers;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class RemoteLedger implements LedgerClient {
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
   private static final long BUNCH_GAP_MICROS = 1_000;
 
-  private final Members quickestFirst;
+  private final MemberCalls quickestFirst;
   private final CatalogCopy copy = new CatalogCopy();
   private final Snapshots snapshots;
   private final Relays relays;
@@ -50,9 +50,9 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   private RemoteLedger(Network network, List<String> members, List<String> relays) {
-    quickestFirst = new Members(network, members);
-    Members readers = new Members(network, members);
-    this.relays = new Relays(network, new Scheduler.Loop(Timers.current()), relays);
+    quickestFirst = new MemberCalls(network, members);
+    MemberCalls readers = new MemberCalls(network, members);
+    this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
     senders =
         new CommandSenders(network, readers, this.relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);

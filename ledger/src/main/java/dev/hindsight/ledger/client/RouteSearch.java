@@ -22,14 +22,14 @@ final class RouteSearch {
   /** Clients of relays are many, and their relays are searching too. */
   private static final int REST_TICKS_WITH_RELAYS = 5;
 
-  private final List<Route> routes;
+  private final List<CommandTarget> routes;
   private final Relays relays;
-  private final Function<Route, CompletableFuture<?>> ask;
-  private final Consumer<Route> found;
+  private final Function<CommandTarget, CompletableFuture<?>> ask;
+  private final Consumer<CommandTarget> found;
   private final int restTicks;
-  private final Set<Route> awaited = new HashSet<>();
-  private final Deque<Route> lap = new ArrayDeque<>();
-  private @Nullable Route newest;
+  private final Set<CommandTarget> awaited = new HashSet<>();
+  private final Deque<CommandTarget> lap = new ArrayDeque<>();
+  private @Nullable CommandTarget newest;
   private boolean searching;
   private boolean beganInThisTick;
   private long ticksToStep;
@@ -38,10 +38,10 @@ final class RouteSearch {
 
   /** The futures that {@code ask} gives must complete on the same thread. */
   RouteSearch(
-      List<Route> routes,
+      List<CommandTarget> routes,
       Relays relays,
-      Function<Route, CompletableFuture<?>> ask,
-      Consumer<Route> found) {
+      Function<CommandTarget, CompletableFuture<?>> ask,
+      Consumer<CommandTarget> found) {
     this.routes = routes;
     this.relays = relays;
     this.ask = ask;
@@ -50,7 +50,7 @@ final class RouteSearch {
   }
 
   /** Does nothing if a search is under way. */
-  void begin(Route first) {
+  void begin(CommandTarget first) {
     if (searching) {
       return;
     }
@@ -101,7 +101,7 @@ final class RouteSearch {
         lap.removeIf(route -> !route.isRelay());
       }
     }
-    Route route = lap.poll();
+    CommandTarget route = lap.poll();
     newest = route;
     if (route == null) {
       lap.addAll(routes);
@@ -113,7 +113,7 @@ final class RouteSearch {
     ask.apply(route).whenComplete((_, failure) -> answered(route, failure));
   }
 
-  private void answered(Route route, @Nullable Throwable failure) {
+  private void answered(CommandTarget route, @Nullable Throwable failure) {
     awaited.remove(route);
     if (!searching) {
       return;

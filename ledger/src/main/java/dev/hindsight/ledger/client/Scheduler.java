@@ -1,6 +1,6 @@
 package dev.hindsight.ledger.client;
 
-import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +14,7 @@ public interface Scheduler extends Executor {
   record Loop(ScheduledExecutorService loop) implements Scheduler {
     @Override
     public void execute(Runnable task) {
-      Timers.run(loop, task);
+      LoopTimers.run(loop, task);
     }
 
     @Override

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.UsualTime;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Timers;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class Snapshots {
-  private final Members members;
+  private final MemberCalls members;
   private final CatalogCopy copy;
   private final RelayedRounds rounds;
   private final long readerId;
@@ -36,7 +36,7 @@ public final class Snapshots {
   private volatile long paceNanos;
   private volatile @Nullable Catalog latest;
 
-  public Snapshots(Members members, CatalogCopy copy, Relays relays, long readerId) {
+  public Snapshots(MemberCalls members, CatalogCopy copy, Relays relays, long readerId) {
     this.readerId = readerId;
     this.members = members;
     this.copy = copy;
@@ -49,7 +49,7 @@ public final class Snapshots {
 
   public CompletableFuture<Catalog> take() {
     CompletableFuture<Catalog> snapshot = new CompletableFuture<>();
-    ScheduledExecutorService home = Timers.current();
+    ScheduledExecutorService home = LoopTimers.current();
     boolean first;
     synchronized (this) {
       waiting.computeIfAbsent(home, _ -> new ArrayList<>()).add(snapshot);
@@ -68,7 +68,7 @@ public final class Snapshots {
     if (delayNanos > 0) {
       home.schedule(() -> begin(home), delayNanos, TimeUnit.NANOSECONDS);
     } else {
-      Timers.run(home, () -> begin(home));
+      LoopTimers.run(home, () -> begin(home));
     }
   }
 
@@ -104,7 +104,8 @@ public final class Snapshots {
               // Other loops first: this loop's waiters run their queries before the call returns.
               List<CompletableFuture<Catalog>> own =
                   requireNonNullElse(served.remove(home), List.of());
-              served.forEach((loop, waiters) -> Timers.run(loop, () -> waiters.forEach(finish)));
+              served.forEach(
+                  (loop, waiters) -> LoopTimers.run(loop, () -> waiters.forEach(finish)));
               beginNext(home);
               own.forEach(finish);
             });

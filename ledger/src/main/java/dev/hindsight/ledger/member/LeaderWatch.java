@@ -1,8 +1,8 @@
 package dev.hindsight.ledger.member;
 
 import dev.hindsight.core.Decoder;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +50,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   }
 
   private final RaftServer.Division raft;
-  private final Members members;
+  private final MemberCalls members;
   private final StartGate gate;
   private final RaftReceiver receiver;
   private final Succession succession;
@@ -66,7 +66,8 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   private volatile long termBeganMillis = nowMillis();
   private long term;
 
-  LeaderWatch(RaftServer.Division raft, Members members, StartGate gate, RaftReceiver receiver) {
+  LeaderWatch(
+      RaftServer.Division raft, MemberCalls members, StartGate gate, RaftReceiver receiver) {
     this.raft = raft;
     this.members = members;
     this.gate = gate;
@@ -120,7 +121,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   }
 
   private void run() {
-    byte[] question = Request.HEALTH.begin().toBytes();
+    byte[] question = LedgerRequest.HEALTH.begin().toBytes();
     while (!closed) {
       try {
         tick(nowMillis());
@@ -205,7 +206,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
               .build();
       members.call(
           successor,
-          Request.RAFT_STAND.begin().bytes(word.toByteArray()).toBytes(),
+          LedgerRequest.RAFT_STAND.begin().bytes(word.toByteArray()).toBytes(),
           HAND_OVER_TIMEOUT_MILLIS);
     }
   }

@@ -5,8 +5,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -35,7 +35,7 @@ public final class LedgerServer implements AutoCloseable {
   private static final int TRIES_BEFORE_SETTING_ASIDE = 2;
   private static final long RESTART_MILLIS = 1_000;
 
-  private final Members members;
+  private final MemberCalls members;
   private final MemberFolder folder;
   private final Layout firstLayout;
   private final Witnesses witnesses;
@@ -48,7 +48,7 @@ public final class LedgerServer implements AutoCloseable {
   private volatile boolean closed;
 
   private LedgerServer(
-      Members members,
+      MemberCalls members,
       MemberFolder folder,
       Layout firstLayout,
       Witnesses witnesses,
@@ -93,7 +93,7 @@ public final class LedgerServer implements AutoCloseable {
     try {
       LedgerServer server =
           new LedgerServer(
-              new Members(network, members),
+              new MemberCalls(network, members),
               new MemberFolder(folder, room),
               firstLayout,
               witnesses,
@@ -129,8 +129,8 @@ public final class LedgerServer implements AutoCloseable {
 
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    Request kind = Request.of(in);
-    if (kind == Request.OVERRIDE) {
+    LedgerRequest kind = LedgerRequest.of(in);
+    if (kind == LedgerRequest.OVERRIDE) {
       waiver.set(
           new Member.Waiver(
               in.list(Decoder::string),

@@ -10,13 +10,13 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.AnyMemberRequest;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
-import dev.hindsight.ledger.protocol.Members;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Receipt;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import java.io.IOException;
@@ -68,7 +68,7 @@ final class Member implements AutoCloseable {
   private final long life = ThreadLocalRandom.current().nextLong();
   private final RaftMachine machine;
   private final ReadService reads;
-  private final Members members;
+  private final MemberCalls members;
   private final MemberFolder folder;
   private final Layout firstLayout;
   private final Command.@Nullable Restore restore;
@@ -94,7 +94,7 @@ final class Member implements AutoCloseable {
   private long ledNanos = System.nanoTime();
 
   Member(
-      Members members,
+      MemberCalls members,
       MemberFolder folder,
       Layout firstLayout,
       Witnesses witnesses,
@@ -152,7 +152,7 @@ final class Member implements AutoCloseable {
     }
   }
 
-  CompletableFuture<byte[]> handle(Request kind, Decoder in, byte[] request) {
+  CompletableFuture<byte[]> handle(LedgerRequest kind, Decoder in, byte[] request) {
     return switch (kind) {
       case READ -> confirmed().read(in);
       case COMMITS -> answering(!cutOff).commits(in);
@@ -161,7 +161,7 @@ final class Member implements AutoCloseable {
         reads.learn(News.decode(in));
         yield CompletableFuture.completedFuture(new byte[0]);
       }
-      case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == Request.SUBMIT_PATIENTLY);
+      case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == LedgerRequest.SUBMIT_PATIENTLY);
       case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
       default -> receiver.handle(kind, in);
     };
@@ -300,7 +300,7 @@ final class Member implements AutoCloseable {
   private CompletableFuture<Receipt> deliver(Command command) {
     return new AnyMemberRequest<>(
             members,
-            Codec.command(Request.SUBMIT.begin(), command).toBytes(),
+            Codec.command(LedgerRequest.SUBMIT.begin(), command).toBytes(),
             BARRIER_PATIENCE_MILLIS,
             BARRIER_LIMIT_MILLIS,
             Receipt::decode)

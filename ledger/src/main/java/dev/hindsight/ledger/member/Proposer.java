@@ -6,11 +6,11 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.UsualTime;
 import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Receipt;
-import dev.hindsight.ledger.protocol.Request;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,14 +74,14 @@ final class Proposer implements AutoCloseable {
   private final ClientId clientId = ClientId.randomId();
   private final UsualTime roundTrip = new UsualTime(0);
   private final RaftServer.Division raft;
-  private final Members members;
+  private final MemberCalls members;
   private final Feed feed;
   private final Thread thread =
       Thread.ofPlatform().name("ledger-proposer").daemon().unstarted(this::run);
   private volatile boolean closed;
   private long callId;
 
-  Proposer(RaftServer.Division raft, Members members, Feed feed) {
+  Proposer(RaftServer.Division raft, MemberCalls members, Feed feed) {
     this.raft = raft;
     this.members = members;
     this.feed = feed;
@@ -201,7 +201,7 @@ final class Proposer implements AutoCloseable {
       known.complete(true);
     }
     long beganNanos = System.nanoTime();
-    byte[] request = news.encode(Request.LEARN.begin()).toBytes();
+    byte[] request = news.encode(LedgerRequest.LEARN.begin()).toBytes();
     for (String member : members.others()) {
       members
           .call(member, request, LEARN_TIMEOUT_MILLIS)

@@ -4,9 +4,9 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
-import dev.hindsight.ledger.protocol.Request;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -68,7 +68,7 @@ final class RaftReceiver implements AutoCloseable {
     return appendedMillis;
   }
 
-  CompletableFuture<byte[]> handle(Request kind, Decoder in) {
+  CompletableFuture<byte[]> handle(LedgerRequest kind, Decoder in) {
     received.incrementAndGet();
     try {
       return CompletableFuture.supplyAsync(() -> answer(kind, in), thread);
@@ -77,7 +77,7 @@ final class RaftReceiver implements AutoCloseable {
     }
   }
 
-  private byte[] answer(Request kind, Decoder in) {
+  private byte[] answer(LedgerRequest kind, Decoder in) {
     try {
       return switch (kind) {
         case STATUS -> status(in.bool());

@@ -3,9 +3,9 @@ package dev.hindsight.ledger.member;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -76,14 +76,14 @@ final class RaftSender implements RaftServerRpc {
 
   static final long SNAPSHOT_RETRY_MILLIS = 250;
 
-  private final Members members;
+  private final MemberCalls members;
   private final StartGate gate;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
   private final Map<String, Long> livesOfVoters = new HashMap<>();
   private volatile Advice advice = new Advice() {};
   private long electionTerm;
 
-  RaftSender(Members members, StartGate gate) {
+  RaftSender(MemberCalls members, StartGate gate) {
     this.members = members;
     this.gate = gate;
   }
@@ -116,7 +116,7 @@ final class RaftSender implements RaftServerRpc {
       endIfOver.run();
     }
     Decoder in =
-        new Decoder(call(voter, Request.RAFT_VOTE, request, VOTE_TIMEOUT_MILLIS, endIfOver));
+        new Decoder(call(voter, LedgerRequest.RAFT_VOTE, request, VOTE_TIMEOUT_MILLIS, endIfOver));
     long life = in.fixed();
     RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(in.bytes());
     if (reply.getServerReply().getSuccess() && !request.getPreVote() && members.majority() > 2) {
@@ -168,7 +168,7 @@ final class RaftSender implements RaftServerRpc {
         };
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
-            call(name, Request.RAFT_APPEND, request, APPEND_TIMEOUT_MILLIS, countAsPresent));
+            call(name, LedgerRequest.RAFT_APPEND, request, APPEND_TIMEOUT_MILLIS, countAsPresent));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       throw deposed(name, reply.getTerm());
     }
@@ -188,7 +188,7 @@ final class RaftSender implements RaftServerRpc {
     try {
       reply =
           InstallSnapshotReplyProto.parseFrom(
-              call(name, Request.RAFT_SNAPSHOT, request, SNAPSHOT_TIMEOUT_MILLIS, () -> {}));
+              call(name, LedgerRequest.RAFT_SNAPSHOT, request, SNAPSHOT_TIMEOUT_MILLIS, () -> {}));
     } catch (IOException failure) {
       // Ratis rests between appends, but would read and offer the snapshot again at once.
       Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(SNAPSHOT_RETRY_MILLIS));
@@ -216,7 +216,7 @@ final class RaftSender implements RaftServerRpc {
       throws IOException {
     String successor = addressee(request.getServerRequest());
     return StartLeaderElectionReplyProto.parseFrom(
-        call(successor, Request.RAFT_STAND, request, VOTE_TIMEOUT_MILLIS, () -> {}));
+        call(successor, LedgerRequest.RAFT_STAND, request, VOTE_TIMEOUT_MILLIS, () -> {}));
   }
 
   private static String addressee(RaftRpcRequestProto request) {
@@ -224,7 +224,11 @@ final class RaftSender implements RaftServerRpc {
   }
 
   private byte[] call(
-      String member, Request kind, MessageLite message, long timeoutMillis, Meanwhile meanwhile)
+      String member,
+      LedgerRequest kind,
+      MessageLite message,
+      long timeoutMillis,
+      Meanwhile meanwhile)
       throws IOException {
     Future<byte[]> reply =
         members.call(member, kind.begin().bytes(message.toByteArray()).toBytes(), timeoutMillis);

@@ -10,9 +10,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Pacer;
-import dev.hindsight.ledger.protocol.Timers;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.ShardHistory;
 import java.util.ArrayList;
@@ -151,7 +151,7 @@ final class ReadService {
     Watch watch = new Watch(awaited);
     watches.add(watch);
     Future<?> timer =
-        Timers.current()
+        LoopTimers.current()
             .schedule(
                 () -> watch.complete(false),
                 Math.min(waitMillis, Limits.MAX_WAIT_MILLIS),

@@ -24,11 +24,11 @@ public final class AnyMemberRequest<T> {
 
   private static final long LAST_RETRY_MILLIS = 250;
 
-  private final Members members;
+  private final MemberCalls members;
   private final byte[] request;
   private final long patienceMillis;
   private final Function<Decoder, T> reader;
-  private final ScheduledExecutorService home = Timers.current();
+  private final ScheduledExecutorService home = LoopTimers.current();
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Set<String> awaited = new HashSet<>();
   private List<String> order;
@@ -41,7 +41,7 @@ public final class AnyMemberRequest<T> {
   private String lastFailure = "no reply in time";
 
   public AnyMemberRequest(
-      Members members,
+      MemberCalls members,
       byte[] request,
       long patienceMillis,
       long limitMillis,
@@ -56,7 +56,7 @@ public final class AnyMemberRequest<T> {
 
   /** Fails as {@code LEDGER_UNREACHABLE}, or with a member's final refusal. */
   public CompletableFuture<T> run() {
-    Timers.run(home, this::offer);
+    LoopTimers.run(home, this::offer);
     return result;
   }
 
@@ -88,7 +88,7 @@ public final class AnyMemberRequest<T> {
         .call(member, request, leftMillis)
         .whenComplete(
             (reply, failure) ->
-                Timers.run(
+                LoopTimers.run(
                     home,
                     () -> {
                       awaited.remove(member);

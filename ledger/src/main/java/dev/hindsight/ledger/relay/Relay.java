@@ -9,11 +9,11 @@ import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.client.Scheduler;
 import dev.hindsight.ledger.client.Snapshots;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Pacer;
-import dev.hindsight.ledger.protocol.Request;
-import dev.hindsight.ledger.protocol.Timers;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -33,22 +33,22 @@ public final class Relay {
   private final RecentLinks links = new RecentLinks();
   private final Pacer pacer = Pacer.ofRelay();
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
-  private final Members quickestFirst;
+  private final MemberCalls quickestFirst;
   private final Relays above;
   private final Snapshots snapshots;
 
-  private Relay(Network network, Members readers, Relays above) {
+  private Relay(Network network, MemberCalls readers, Relays above) {
     this.above = above;
-    quickestFirst = new Members(network, readers.names());
+    quickestFirst = new MemberCalls(network, readers.names());
     snapshots = new Snapshots(readers, copy, above, Pacer.newReaderId(true));
     copy.listen(links);
   }
 
   /** Serves until the network is closed. It sends nothing until it is asked. */
   public static void start(Network network, List<String> members, RelayTree tree) {
-    Members readers = new Members(network, members);
+    MemberCalls readers = new MemberCalls(network, members);
     Relays above =
-        new Relays(network, new Scheduler.Loop(Timers.current()), tree.above(network.self()));
+        new Relays(network, new Scheduler.Loop(LoopTimers.current()), tree.above(network.self()));
     network.serve(Service.RELAY, new Relay(network, readers, above)::handle);
     network.serve(
         Service.RELAYED_COMMAND, new RelayedCommands(network, readers, above, tree.upper().size()));
@@ -56,7 +56,7 @@ public final class Relay {
 
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    Request kind = Request.of(in);
+    LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
       case READ -> read(in.fixed(), in.signed());
       case COMMITS ->

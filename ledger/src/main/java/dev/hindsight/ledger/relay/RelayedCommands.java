@@ -9,9 +9,9 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.CommandSender;
 import dev.hindsight.ledger.client.CommandSenders;
 import dev.hindsight.ledger.client.Relays;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Receipt;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class RelayedCommands implements Network.Handler {
   /**
    * @param upperCount how many relays share the leader's time
    */
-  public RelayedCommands(Network network, Members readers, Relays above, int upperCount) {
+  public RelayedCommands(Network network, MemberCalls readers, Relays above, int upperCount) {
     self = network.self();
     senders =
         new CommandSenders(
@@ -48,16 +48,19 @@ public final class RelayedCommands implements Network.Handler {
             above.used().isEmpty() ? LIMIT_MILLIS : LOWER_LIMIT_MILLIS);
   }
 
-  /** Takes and answers a {@link Request#SUBMIT} as the leader does, but names no log entry. */
+  /**
+   * Takes and answers a {@link LedgerRequest#SUBMIT} as the leader does, but names no log entry.
+   */
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    Request kind = Request.of(in);
-    if (kind != Request.SUBMIT && kind != Request.SUBMIT_PATIENTLY) {
+    LedgerRequest kind = LedgerRequest.of(in);
+    if (kind != LedgerRequest.SUBMIT && kind != LedgerRequest.SUBMIT_PATIENTLY) {
       throw Decoder.malformed("a relay passes on only commands");
     }
     List<Command> commands = Codec.commands(in);
-    return senders.with(sender -> passOn(self, sender, commands, kind == Request.SUBMIT_PATIENTLY));
+    return senders.with(
+        sender -> passOn(self, sender, commands, kind == LedgerRequest.SUBMIT_PATIENTLY));
   }
 
   public static CompletableFuture<byte[]> passOn(

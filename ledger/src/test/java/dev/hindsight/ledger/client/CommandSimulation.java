@@ -6,8 +6,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Receipt;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.ledger.relay.RelayedCommands;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
@@ -121,7 +121,7 @@ final class CommandSimulation {
   }
 
   private CompletableFuture<byte[]> handle(String node, byte[] request) {
-    if (Request.of(new Decoder(request)) == Request.STATUS) {
+    if (LedgerRequest.of(new Decoder(request)) == LedgerRequest.STATUS) {
       return CompletableFuture.completedFuture(new byte[0]);
     }
     List<Command> commands = Codec.commands(new Decoder(request, 1, request.length - 1));

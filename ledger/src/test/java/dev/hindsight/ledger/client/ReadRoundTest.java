@@ -11,9 +11,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.protocol.Feed;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.protocol.Timers;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -72,10 +72,10 @@ class ReadRoundTest {
     paused.addAll(List.of(members));
     CatalogCopy copy = new CatalogCopy();
     copy.jumpTo(Catalog.of(Writes.LAYOUT));
-    ScheduledExecutorService home = Timers.current();
+    ScheduledExecutorService home = LoopTimers.current();
     return Fiber.await(
             CompletableFuture.supplyAsync(
-                    () -> new ReadRound(new Members(network, NAMES), copy, 1, -1, home).run(0),
+                    () -> new ReadRound(new MemberCalls(network, NAMES), copy, 1, -1, home).run(0),
                     home)
                 .join())
         .catalog()
@@ -105,7 +105,7 @@ class ReadRoundTest {
   @Test
   void theLeaderIsAskedLast() {
     for (String leader : NAMES) {
-      Members members = new Members(network, NAMES);
+      MemberCalls members = new MemberCalls(network, NAMES);
       members.spare(leader);
 
       assertEquals(leader, members.preferred().getLast());

@@ -11,10 +11,10 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.member.TestLedger;
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.protocol.Request;
-import dev.hindsight.ledger.protocol.Timers;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
 import dev.hindsight.ledger.relay.RelayedCommands;
@@ -91,8 +91,8 @@ final class RelayTest {
       RelayedCommands relay =
           new RelayedCommands(
               network,
-              new Members(network, ledger.names),
-              new Relays(network, new Scheduler.Loop(Timers.current()), List.of()),
+              new MemberCalls(network, ledger.names),
+              new Relays(network, new Scheduler.Loop(LoopTimers.current()), List.of()),
               2);
       CompletableFuture<byte[]> passedOn = new CompletableFuture<>();
       network.serve(
@@ -139,7 +139,7 @@ final class RelayTest {
       long beganNanos = System.nanoTime();
       Fiber.await(
           rounds.run(
-              Timers.current(),
+              LoopTimers.current(),
               0,
               () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, 0))));
 
@@ -175,18 +175,18 @@ final class RelayTest {
           Fiber.await(
               new RelayedRounds(relays(ledger.networks.start("g")), copy, 1)
                   .run(
-                      Timers.current(),
+                      LoopTimers.current(),
                       TimeUnit.MINUTES.toNanos(1),
                       () -> CompletableFuture.completedFuture(fromMembers))));
     }
   }
 
   private static Relays relays(Network network) {
-    return new Relays(network, new Scheduler.Loop(Timers.current()), RELAYS);
+    return new Relays(network, new Scheduler.Loop(LoopTimers.current()), RELAYS);
   }
 
   private static News news(Relays relays, long readerVersion) {
-    byte[] request = Request.READ.begin().fixed(1).signed(readerVersion).toBytes();
+    byte[] request = LedgerRequest.READ.begin().fixed(1).signed(readerVersion).toBytes();
     Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     reply.number();
     return News.decode(reply);

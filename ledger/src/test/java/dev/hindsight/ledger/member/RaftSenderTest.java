@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.ledger.protocol.Members;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
@@ -119,7 +119,7 @@ final class RaftSenderTest {
 
   private RaftSender sender(LocalNetworks networks) {
     gate.trust();
-    return new RaftSender(new Members(networks.start("l0"), List.of("l0", "l1")), gate);
+    return new RaftSender(new MemberCalls(networks.start("l0"), List.of("l0", "l1")), gate);
   }
 
   private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.Members;
-import dev.hindsight.ledger.protocol.Request;
+import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -59,8 +59,8 @@ final class SlowLeaderTest {
 
       ledger.awaitState(frozen, "falling behind");
 
-      Members members = new Members(ledger.networks.start("replica"), ledger.names);
-      byte[] lookUp = Request.LAYOUT.begin().signed(-1).number(0).toBytes();
+      MemberCalls members = new MemberCalls(ledger.networks.start("replica"), ledger.names);
+      byte[] lookUp = LedgerRequest.LAYOUT.begin().signed(-1).number(0).toBytes();
       assertEquals(
           ErrorCode.NOT_READY,
           assertThrows(

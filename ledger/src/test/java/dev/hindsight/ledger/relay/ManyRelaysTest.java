@@ -17,8 +17,8 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.TestLedger;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Request;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
@@ -42,15 +42,15 @@ final class ManyRelaysTest {
   private static final List<String> RELAYS = IntStream.range(0, 64).mapToObj(i -> "r" + i).toList();
 
   /** Notes what a node asks of members. */
-  private static Network watched(Network network, Queue<Request> toMembers) {
+  private static Network watched(Network network, Queue<LedgerRequest> toMembers) {
     return LocalNetworks.filtered(
         network,
         (_, service, request) ->
-            service != Service.LEDGER || toMembers.add(Request.of(new Decoder(request))));
+            service != Service.LEDGER || toMembers.add(LedgerRequest.of(new Decoder(request))));
   }
 
-  private final Queue<Request> fromNode = new ConcurrentLinkedQueue<>();
-  private final Queue<Request> fromRelays = new ConcurrentLinkedQueue<>();
+  private final Queue<LedgerRequest> fromNode = new ConcurrentLinkedQueue<>();
+  private final Queue<LedgerRequest> fromRelays = new ConcurrentLinkedQueue<>();
   private final List<LedgerClient> clients = new ArrayList<>();
   private TestLedger ledger;
 
@@ -158,7 +158,7 @@ final class ManyRelaysTest {
       assertEquals(last, given.lastCommit());
       TestLedger.await(() -> commitsAfter(ledger.client, after, 0).links().equals(given.links()));
     }
-    assertFalse(fromRelays.contains(Request.COMMITS));
+    assertFalse(fromRelays.contains(LedgerRequest.COMMITS));
   }
 
   @Test
@@ -172,7 +172,7 @@ final class ManyRelaysTest {
     commit(node, holders);
 
     TestLedger.await(() -> commitsAfter(node, 0, 100).links().size() == 2);
-    assertTrue(fromRelays.contains(Request.COMMITS));
+    assertTrue(fromRelays.contains(LedgerRequest.COMMITS));
   }
 
   @Test
@@ -186,7 +186,7 @@ final class ManyRelaysTest {
     Fiber.await(ledger.client.amend(new LayoutChange.AddStore("more", List.of(Writes.REPLICAS))));
 
     waiting.forEach(layout -> assertEquals(epoch + 1, Fiber.await(layout).epoch()));
-    assertTrue(Collections.frequency(fromRelays, Request.LAYOUT) <= ledger.names.size());
+    assertTrue(Collections.frequency(fromRelays, LedgerRequest.LAYOUT) <= ledger.names.size());
   }
 
   @Test

@@ -16,7 +16,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;

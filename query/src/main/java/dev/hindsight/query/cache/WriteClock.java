@@ -1,7 +1,7 @@
 package dev.hindsight.query.cache;
 
 import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Footprint;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 

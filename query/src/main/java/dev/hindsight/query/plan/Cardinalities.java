@@ -19,22 +19,22 @@ final class Cardinalities {
   private final Outline outline;
   private final long shapeClass;
   private final Sources sources;
-  private final Tallies tallies;
-  private final Tallies.@Nullable Tally[] byItem;
+  private final CountSums tallies;
+  private final CountSums.@Nullable Tally[] byItem;
   private final long[] predicateHashes;
 
   Cardinalities(Outline outline, Catalog catalog, long shapeClass, Sources sources) {
     this.outline = outline;
     this.shapeClass = shapeClass;
     this.sources = sources;
-    tallies = Tallies.of(catalog);
-    byItem = new Tallies.Tally[outline.items()];
+    tallies = CountSums.of(catalog);
+    byItem = new CountSums.Tally[outline.items()];
     predicateHashes = new long[outline.items()];
   }
 
   /** Matches for each row, when only the variables in {@code bound} restrict the pattern. */
   double fanOut(Item item, Pattern pattern, Flow flow, Slots bound) {
-    Tallies.Tally tally = tally(item, pattern);
+    CountSums.Tally tally = tally(item, pattern);
     Counts counts = tally.counts();
     if (sources.of(item.id()) == 0) {
       return 0;
@@ -140,7 +140,7 @@ final class Cardinalities {
 
   /** The share of the predicate's triples that agree with one end of the pattern. */
   private double share(
-      Item item, Pattern pattern, boolean subject, Tallies.Tally tally, Flow flow, Slots bound) {
+      Item item, Pattern pattern, boolean subject, CountSums.Tally tally, Flow flow, Slots bound) {
     Degrees degrees = subject ? tally.counts().subjects() : tally.counts().objects();
     double[] byWeight = subject ? tally.subjectsByWeight() : tally.objectsByWeight();
     double triples = (double) Math.max(1, tally.counts().triples());
@@ -160,8 +160,8 @@ final class Cardinalities {
     return Math.min(1, degree / triples);
   }
 
-  private Tallies.Tally tally(Item item, Pattern pattern) {
-    Tallies.Tally tally = byItem[item.id()];
+  private CountSums.Tally tally(Item item, Pattern pattern) {
+    CountSums.Tally tally = byItem[item.id()];
     if (tally == null) {
       Term predicate = pattern.fixedPredicate();
       tally = tallies.tally(predicate, sources.of(item.id()));

@@ -1,6 +1,6 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.engine.Plan;
+import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,7 +10,7 @@ import java.util.function.ToIntFunction;
 final class Conjunctions {
   /** Makes an item's plan. */
   interface Builder {
-    Plan build(Item item, Choices.Method method, Bound bound, Demand demand);
+    Plan build(Item item, Choices.Method method, Bound bound, RowDemand demand);
   }
 
   private Conjunctions() {}
@@ -46,7 +46,7 @@ final class Conjunctions {
   static Plan plan(
       Block block,
       Part part,
-      Demand demand,
+      RowDemand demand,
       int blindRows,
       Builder builder,
       ToIntFunction<Item> counter) {
@@ -74,7 +74,7 @@ final class Conjunctions {
       Bound anywhere = new Bound(given.plus(needs), possible, false);
       members.add(
           new Plan.Member(
-              builder.build(item, move.method(), anywhere, Demand.all(live, demand.distinct())),
+              builder.build(item, move.method(), anywhere, RowDemand.all(live, demand.distinct())),
               counter.applyAsInt(item),
               mentioned.toArray(),
               item.variables().certain().toArray(),

@@ -17,12 +17,12 @@ final class ExistsCases {
   /** Each such variable doubles the pattern. A shape that grows past this is refused. */
   static final int MAX_ITEMS = 8192;
 
-  private final Numbering numbering;
+  private final ShapeNumbers numbering;
   private final Variables.Analysis analysis;
   private final BiFunction<Algebra, Context, Block> blocks;
 
   ExistsCases(
-      Numbering numbering,
+      ShapeNumbers numbering,
       Variables.Analysis analysis,
       BiFunction<Algebra, Context, Block> blocks) {
     this.numbering = numbering;
@@ -56,7 +56,7 @@ final class ExistsCases {
     Expression isBound = new Expression.Call("bound", List.of(variable));
     List<Block> branches = new ArrayList<>();
     for (boolean bound : new boolean[] {true, false}) {
-      Draft branch = new Draft(numbering);
+      BlockDraft branch = new BlockDraft(numbering);
       branch.addTail(
           new Operation.Test(bound ? isBound : new Expression.Call("!", List.of(isBound))),
           bound ? Variables.bound(slot) : Variables.reading(slot),
@@ -65,7 +65,7 @@ final class ExistsCases {
       branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
       branches.add(branch.finish());
     }
-    Draft either = new Draft(numbering);
+    BlockDraft either = new BlockDraft(numbering);
     either.add(new Operation.Union(branches), analysis.of(pattern));
     return either.finish();
   }

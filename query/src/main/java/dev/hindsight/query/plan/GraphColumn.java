@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * match.
  */
 final class GraphColumn {
-  private final Numbering numbering;
+  private final ShapeNumbers numbering;
   private final Variables.Analysis analysis;
   private final Operand.Variable column;
   private final Set<Algebra> leaves;
@@ -37,7 +37,7 @@ final class GraphColumn {
 
   /** It adds to {@code leaves} each GRAPH that it leaves, which must not be rewritten again. */
   GraphColumn(
-      Numbering numbering,
+      ShapeNumbers numbering,
       Variables.Analysis analysis,
       Set<Algebra> leaves,
       Operand.Variable column,

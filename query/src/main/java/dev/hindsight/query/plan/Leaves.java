@@ -1,9 +1,9 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Plan;
-import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that only a gateway has. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Replaces each EXISTS in expressions by a new variable, its mark, and tells of each. */
-record Marks(Numbering numbering, BiConsumer<Integer, Expression.Exists> listener) {
+record Marks(ShapeNumbers numbering, BiConsumer<Integer, Expression.Exists> listener) {
   Expression lower(Expression expression) {
     return switch (expression) {
       case Operand operand -> operand;

@@ -15,19 +15,19 @@ import java.util.Set;
 
 /**
  * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows. If
- * something outside an operand could bind one of its {@linkplain Draft fragile} variables earlier,
- * the operand becomes a block of its own that hides them.
+ * something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
+ * earlier, the operand becomes a block of its own that hides them.
  */
 final class Normalizer {
   private static final Algebra NOTHING = new Algebra.Join(List.of());
 
   private final Variables.Analysis analysis = new Variables.Analysis();
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Numbering numbering;
+  private final ShapeNumbers numbering;
   private final ExistsCases existsCases;
 
   private Normalizer(Shape shape) {
-    numbering = new Numbering(shape);
+    numbering = new ShapeNumbers(shape);
     existsCases = new ExistsCases(numbering, analysis, this::block);
   }
 
@@ -37,13 +37,13 @@ final class Normalizer {
   }
 
   private Block block(Algebra algebra, Context context) {
-    Draft draft = new Draft(numbering);
+    BlockDraft draft = new BlockDraft(numbering);
     flatten(draft, algebra, Slots.NONE, context);
     return draft.finishHiding(context);
   }
 
   /** Adds the items of some algebra. Earlier items, or the input, may bind {@code outside}. */
-  private void flatten(Draft draft, Algebra algebra, Slots outside, Context context) {
+  private void flatten(BlockDraft draft, Algebra algebra, Slots outside, Context context) {
     Variables variables = analysis.of(algebra);
     switch (algebra) {
       case Algebra.Triple(var subject, var predicate, var object) ->
@@ -99,7 +99,8 @@ final class Normalizer {
     }
   }
 
-  private void tail(Draft draft, Algebra algebra, Algebra operand, Slots outside, Context context) {
+  private void tail(
+      BlockDraft draft, Algebra algebra, Algebra operand, Slots outside, Context context) {
     Variables left = analysis.of(operand);
     Variables added = analysis.added(algebra);
     Slots visible = outside.minus(context.substituted());
@@ -120,7 +121,7 @@ final class Normalizer {
     flatten(draft, operand, outside, context);
     switch (algebra) {
       case Algebra.LeftJoin(_, var right, var conditions) -> {
-        Draft inner = new Draft(numbering);
+        BlockDraft inner = new BlockDraft(numbering);
         flatten(inner, right, left.possible(), context.knowing(left.nodes()));
         Variables both = left.join(analysis.of(right));
         conditions.forEach(condition -> test(inner, condition, both, context));
@@ -166,7 +167,7 @@ final class Normalizer {
    * A MINUS that cannot run apart, because it reads what an EXISTS has substituted. For each shared
    * variable, it drops the rows that bind it and have a match that binds it too.
    */
-  private void subtractByRow(Draft draft, Algebra right, Variables left, Context context) {
+  private void subtractByRow(BlockDraft draft, Algebra right, Variables left, Context context) {
     Variables others = analysis.of(right);
     for (int slot : left.possible().and(others.possible()).toArray()) {
       Operand.Variable mark = numbering.variable();
@@ -184,7 +185,7 @@ final class Normalizer {
     }
   }
 
-  private void test(Draft draft, Expression condition, Variables left, Context context) {
+  private void test(BlockDraft draft, Expression condition, Variables left, Context context) {
     boolean negated = condition instanceof Expression.Call call && call.function().equals("!");
     Expression inner = negated ? ((Expression.Call) condition).arguments().getFirst() : condition;
     if (inner instanceof Expression.Exists(Algebra pattern)) {
@@ -201,7 +202,7 @@ final class Normalizer {
   }
 
   private Expression withMarks(
-      Draft draft, Expression expression, Variables left, Context context) {
+      BlockDraft draft, Expression expression, Variables left, Context context) {
     return new Marks(
             numbering,
             (mark, exists) ->
@@ -219,7 +220,8 @@ final class Normalizer {
         .rewrite(input);
   }
 
-  private void graph(Draft draft, Operand name, Algebra input, Slots outside, Context context) {
+  private void graph(
+      BlockDraft draft, Operand name, Algebra input, Slots outside, Context context) {
     boolean fixed = !(name instanceof Operand.Variable);
     if ((fixed ? matchesTriple(input) : input instanceof Algebra.Closure)
         || isConjunctive(input, name)) {
@@ -285,13 +287,13 @@ final class Normalizer {
     boolean seedable =
         substituted.isEmpty()
             && rows.repeatable()
-            && Modifiers.areDeterministic(modifiers)
+            && SubqueryModifiers.areDeterministic(modifiers)
             && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
     return new Operation.Subquery(
         rows, modifiers, substituted, seedable ? analysis.of(whole).certain() : Slots.NONE);
   }
 
-  private void walk(Draft draft, Algebra.Closure closure, Context context) {
+  private void walk(BlockDraft draft, Algebra.Closure closure, Context context) {
     Slots ends = Slots.NONE.with(closure.from()).with(closure.to());
     Operand from = new Operand.Variable(closure.from());
     Algebra nodes =

@@ -89,7 +89,7 @@ public final class Outline {
                   case Operation.Assign(_, var value) -> isTimeless(value);
                   case Operation.Subquery subquery ->
                       subquery.modifiers().stream()
-                          .flatMap(modifier -> Modifiers.expressions(modifier).stream())
+                          .flatMap(modifier -> SubqueryModifiers.expressions(modifier).stream())
                           .allMatch(Outline::isTimeless);
                   case Operation.Service _ -> false;
                   default -> true;

@@ -1,8 +1,8 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.engine.Plan;
-import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Plan;
+import dev.hindsight.operators.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

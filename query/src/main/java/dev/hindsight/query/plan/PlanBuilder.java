@@ -1,15 +1,15 @@
 package dev.hindsight.query.plan;
 
-import static dev.hindsight.engine.Plan.Stage.uncounted;
+import static dev.hindsight.operators.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
-import dev.hindsight.engine.Operators;
-import dev.hindsight.engine.Plan;
-import dev.hindsight.engine.fragment.Fragment;
+import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -74,12 +74,12 @@ public final class PlanBuilder {
         builder.block(
             outline.root(),
             Bound.NOTHING,
-            new Demand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
+            new RowDemand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
     return new Built(
         plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores);
   }
 
-  private Plan block(Block block, Bound entry, Demand demand) {
+  private Plan block(Block block, Bound entry, RowDemand demand) {
     Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
       return stages(block, parts(block, entry), demand);
@@ -96,7 +96,7 @@ public final class PlanBuilder {
             stages(
                 block,
                 parts(block, entry.without(hidden)),
-                Demand.all(demand.live().plus(hidden), demand.distinct()))));
+                RowDemand.all(demand.live().plus(hidden), demand.distinct()))));
     stages.addAll(merges);
     return new Plan.Sequence(stages);
   }
@@ -106,7 +106,7 @@ public final class PlanBuilder {
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
-  private Plan stages(Block block, List<Part> cut, Demand demand) {
+  private Plan stages(Block block, List<Part> cut, RowDemand demand) {
     List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
 
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
@@ -115,10 +115,10 @@ public final class PlanBuilder {
     for (int at = parts.size() - 1; at >= 0; at--) {
       Part part = parts.get(at);
       Slots mentioned = part.mentioned(block);
-      Demand own =
+      RowDemand own =
           part.before().unit()
-              ? new Demand(live, distinct, demand.rows(), demand.forgets())
-              : Demand.all(live, distinct);
+              ? new RowDemand(live, distinct, demand.rows(), demand.forgets())
+              : RowDemand.all(live, distinct);
       Choices.Move first = part.moves().getFirst();
       Item item = block.items().get(first.position());
 
@@ -144,7 +144,7 @@ public final class PlanBuilder {
     return shipped != null || sources.isLocal(item.id());
   }
 
-  private Plan here(Block block, Part part, Demand demand) {
+  private Plan here(Block block, Part part, RowDemand demand) {
     Choices.Move first = part.moves().getFirst();
     return part.moves().size() == 1
         ? item(block.items().get(first.position()), first.method(), part.before(), demand)
@@ -160,7 +160,7 @@ public final class PlanBuilder {
   }
 
   private Plan remote(
-      Block block, Part part, Site site, Demand demand, @Nullable Reduction reduction) {
+      Block block, Part part, Site site, RowDemand demand, @Nullable Reduction reduction) {
     Choices.Move first = part.moves().getFirst();
     Item item = block.items().get(first.position());
     if (mode == Mode.OVERLAY && item.operation() instanceof Pattern pattern) {
@@ -184,14 +184,14 @@ public final class PlanBuilder {
     shipped = new BitSet();
     counted.clear();
     expectedBytes = 0;
-    Demand wanted = Demand.all(outputs, demand.distinct());
+    RowDemand wanted = RowDemand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
             ? item(item, first.method(), inner.getFirst().before(), wanted)
             : stages(block, inner, wanted);
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
     if (reduction != null) {
-      Modifiers.expressions(reduction.modifier()).forEach(this::noted);
+      SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
       plan = reduction.inShard(plan);
       expect(reduction.modifier(), block, reduction.needed());
       outputs = reduction.sent(outputs);
@@ -226,9 +226,9 @@ public final class PlanBuilder {
     return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
   }
 
-  private Plan item(Item item, Choices.Method method, Bound bound, Demand demand) {
+  private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {
     Bound many = new Bound(bound.certain(), bound.possible(), false);
-    Demand all = Demand.all(demand.live(), demand.distinct());
+    RowDemand all = RowDemand.all(demand.live(), demand.distinct());
     return switch (item.operation()) {
       case Pattern pattern -> {
         pattern.places().forEach(this::noted);
@@ -244,11 +244,11 @@ public final class PlanBuilder {
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
       case Operation.Exists(Block pattern, int mark, var keep) ->
-          exists(block(pattern, many, Demand.all(Slots.NONE, true)), mark, keep);
+          exists(block(pattern, many, RowDemand.all(Slots.NONE, true)), mark, keep);
       case Operation.Minus(Block right, Slots shared) ->
           new Plan.Minus(
               new Plan.Distinct(
-                  block(right, Bound.NOTHING, Demand.all(shared, true)), shared.toArray()),
+                  block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray()),
               shared.toArray());
       case Operation.Union(var branches) ->
           new Plan.Union(
@@ -258,7 +258,7 @@ public final class PlanBuilder {
                           block(
                               branch,
                               bound,
-                              new Demand(
+                              new RowDemand(
                                   demand.live(),
                                   demand.distinct(),
                                   demand.rows(),
@@ -276,13 +276,16 @@ public final class PlanBuilder {
         if (!seeds.isEmpty()) {
           yield new Plan.Seeded(
               subquery(
-                  subquery.given(seeds), 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+                  subquery.given(seeds),
+                  0,
+                  RowDemand.all(visible, demand.distinct()),
+                  Long.MAX_VALUE),
               seeds.toArray(),
               visible.toArray());
         }
         if (!subquery.substituted().isEmpty()) {
           yield new Plan.Correlated(
-              subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+              subquery(subquery, 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE),
               subquery.substituted().toArray(),
               visible.toArray());
         }
@@ -290,10 +293,10 @@ public final class PlanBuilder {
             ? subquery(
                 subquery,
                 0,
-                new Demand(visible, demand.distinct(), demand.rows(), demand.forgets()),
+                new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets()),
                 Long.MAX_VALUE)
             : new Plan.HashJoin(
-                subquery(subquery, 0, Demand.all(visible, demand.distinct()), Long.MAX_VALUE),
+                subquery(subquery, 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE),
                 visible.toArray());
       }
       case Operation.Service(var service) ->
@@ -302,9 +305,9 @@ public final class PlanBuilder {
                   service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
-            exists(block(probe, bound.after(item), Demand.all(Slots.NONE, true)), slots++, true);
-        Demand names =
-            new Demand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
+            exists(block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), slots++, true);
+        RowDemand names =
+            new RowDemand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
         yield bound.certain().has(slot)
             ? exists
             : new Plan.External(
@@ -316,7 +319,7 @@ public final class PlanBuilder {
     };
   }
 
-  private Plan subquery(Operation.Subquery subquery, int depth, Demand demand, long needed) {
+  private Plan subquery(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
     if (depth == subquery.modifiers().size()) {
       Slots given = subquery.substituted();
       if (given.isEmpty()
@@ -331,7 +334,7 @@ public final class PlanBuilder {
       return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
     }
     Algebra modifier = subquery.modifiers().get(depth);
-    Demand below = Modifiers.below(modifier, demand);
+    RowDemand below = SubqueryModifiers.below(modifier, demand);
     if (shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
       Plan count = quickCount(modifier, subquery.body(), demand);
       Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
@@ -339,7 +342,7 @@ public final class PlanBuilder {
         return inStores;
       }
     }
-    Modifiers.expressions(modifier).forEach(this::noted);
+    SubqueryModifiers.expressions(modifier).forEach(this::noted);
     long neededBelow =
         switch (modifier) {
           case Algebra.Window _ -> below.rows();
@@ -347,12 +350,12 @@ public final class PlanBuilder {
           default -> Long.MAX_VALUE;
         };
     Plan input = subquery(subquery, depth + 1, below, neededBelow);
-    Plan plan = Modifiers.apply(modifier, input, needed);
+    Plan plan = SubqueryModifiers.apply(modifier, input, needed);
     if (shipped != null && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
       expect(modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
     }
     return demand.forgets() && !(modifier instanceof Algebra.Project)
-        ? Modifiers.spilling(plan)
+        ? SubqueryModifiers.spilling(plan)
         : plan;
   }
 
@@ -360,7 +363,7 @@ public final class PlanBuilder {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
   }
 
-  private @Nullable Plan quickCount(Algebra modifier, Block body, Demand demand) {
+  private @Nullable Plan quickCount(Algebra modifier, Block body, RowDemand demand) {
     if (!QuickCount.applies(modifier, body) || !sources.isLocal(body.items().getFirst().id())) {
       return QuickCount.of(modifier, body, sources, leaves, keySlot, demand.forgets());
     }
@@ -371,7 +374,7 @@ public final class PlanBuilder {
 
   /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
   private @Nullable Plan reduced(
-      Operation.Subquery subquery, Algebra modifier, Demand demand, long needed) {
+      Operation.Subquery subquery, Algebra modifier, RowDemand demand, long needed) {
     List<Part> parts = parts(subquery.body(), Bound.NOTHING);
     Site site = parts.size() == 1 ? parts.getFirst().site() : null;
     if (site == null || !Reduction.applies(modifier, needed, site)) {
@@ -380,10 +383,10 @@ public final class PlanBuilder {
     Reduction reduction = new Reduction(modifier, needed, slots++);
     // Rows of several stores pass a DISTINCT at the gateway, which holds their terms.
     boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
-    Demand whole = new Demand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
+    RowDemand whole = new RowDemand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
     Plan merged =
         reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
-    return forgets ? Modifiers.spilling(merged) : merged;
+    return forgets ? SubqueryModifiers.spilling(merged) : merged;
   }
 
   private Plan walk(Operation.Walk walk, Choices.Method method, Bound bound) {
@@ -407,7 +410,7 @@ public final class PlanBuilder {
                   block(
                       walk.membership(),
                       new Bound(node, node, false),
-                      Demand.all(Slots.NONE, true)),
+                      RowDemand.all(Slots.NONE, true)),
                   slots++,
                   true)
               : distinctJoin(walk.membership(), Slots.of(origin), node);
@@ -419,7 +422,7 @@ public final class PlanBuilder {
         block(
             walk.step(),
             new Bound(known.with(path.from()), walk.graph().with(path.from()), false),
-            Demand.all(walk.graph().with(path.from()).with(path.to()), true));
+            RowDemand.all(walk.graph().with(path.from()).with(path.to()), true));
     stages.add(
         uncounted(
             new Plan.Closure(
@@ -445,7 +448,7 @@ public final class PlanBuilder {
   private Plan distinctJoin(Block block, Slots given, Slots wanted) {
     Plan rows =
         new Plan.Distinct(
-            block(block, new Bound(given, given, given.isEmpty()), Demand.all(wanted, true)),
+            block(block, new Bound(given, given, given.isEmpty()), RowDemand.all(wanted, true)),
             wanted.toArray());
     return given.isEmpty()
         ? new Plan.HashJoin(rows, wanted.toArray())

@@ -3,8 +3,8 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.engine.Plan;
 import dev.hindsight.functions.Evaluator;
+import dev.hindsight.operators.Plan;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
   private static final long MAX_SORTED_ROWS = 10_000;
 
   static boolean applies(Algebra modifier, long needed, Site site) {
-    return Modifiers.expressions(modifier).stream().allMatch(Evaluator::isDeterministic)
+    return SubqueryModifiers.expressions(modifier).stream().allMatch(Evaluator::isDeterministic)
         && switch (modifier) {
           case Algebra.Order _ -> needed <= MAX_SORTED_ROWS;
           // Two stores may hold one triple, which their counts would not show.
@@ -43,7 +43,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
   Plan inShard(Plan rows) {
     return modifier instanceof Algebra.Group(_, var keys, var aggregates)
         ? new Plan.Group(rows, Slots.of(keys).with(spareSlot).toArray(), aggregates)
-        : Modifiers.apply(modifier, rows, needed);
+        : SubqueryModifiers.apply(modifier, rows, needed);
   }
 
   /** What shards send, given what their rows hold. */
@@ -57,7 +57,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
     return modifier instanceof Algebra.Group(_, var keys, var aggregates)
         ? new Plan.Group(
             sent, Slots.of(keys).toArray(), aggregates.stream().map(Reduction::merged).toList())
-        : Modifiers.apply(modifier, sent, needed);
+        : SubqueryModifiers.apply(modifier, sent, needed);
   }
 
   private static Aggregate merged(Aggregate part) {

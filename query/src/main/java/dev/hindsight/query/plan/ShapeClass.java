@@ -26,7 +26,7 @@ public final class ShapeClass {
   /** For each place of an outline, its parameter and the degrees to weigh that by. */
   record Scales(long epoch, int[] parameters, Degrees[] degrees) {
     static Scales of(List<Place> places, Catalog catalog) {
-      Tallies tallies = Tallies.of(catalog);
+      CountSums tallies = CountSums.of(catalog);
       Degrees[] degrees = new Degrees[places.size()];
       for (int place = 0; place < degrees.length; place++) {
         Counts counts = tallies.total(places.get(place).predicate);

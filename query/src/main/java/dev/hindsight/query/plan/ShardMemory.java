@@ -6,7 +6,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Table;
+import dev.hindsight.operators.JoinTable;
 import java.util.List;
 
 /**
@@ -60,11 +60,11 @@ record ShardMemory(Pattern pattern, long triples, long subjects, long objects) {
 
   private long bytes(Algebra modifier, long rows) {
     return switch (modifier) {
-      case Algebra.Order _ -> Table.bytes(1, Math.min(rows, triples));
+      case Algebra.Order _ -> JoinTable.bytes(1, Math.min(rows, triples));
       case Algebra.Distinct(Algebra.Project(_, var slots)) ->
-          Table.bytes(slots.size(), Math.min(rows, distinct(Slots.of(slots))));
+          JoinTable.bytes(slots.size(), Math.min(rows, distinct(Slots.of(slots))));
       case Algebra.Group(_, var keys, var aggregates) ->
-          Table.bytes(keys.size(), distinct(Slots.of(keys)))
+          JoinTable.bytes(keys.size(), distinct(Slots.of(keys)))
               + aggregates.stream().mapToLong(this::bytes).sum();
       default -> 0;
     };

@@ -25,7 +25,8 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
           when !subquery.modifiers().isEmpty()
               && QuickCount.applies(subquery.modifiers().getLast(), subquery.body()) ->
           null;
-      case Operation.Subquery subquery when Modifiers.mayNeedDisk(subquery.modifiers()) -> null;
+      case Operation.Subquery subquery when SubqueryModifiers.mayNeedDisk(subquery.modifiers()) ->
+          null;
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
           new Site(stores, null, item.variables().mentioned());
@@ -83,7 +84,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
           case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
           case Operation.Subquery subquery ->
               canTravel(subquery.body(), Slots.NONE)
-                  && Modifiers.areDeterministic(subquery.modifiers());
+                  && SubqueryModifiers.areDeterministic(subquery.modifiers());
           case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
           default ->
               item.operation().blocks().stream()

@@ -5,7 +5,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.wire.Fiber;

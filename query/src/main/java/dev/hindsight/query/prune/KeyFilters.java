@@ -9,7 +9,7 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;

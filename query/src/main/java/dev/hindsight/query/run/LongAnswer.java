@@ -1,11 +1,11 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.engine.Batch;
-import dev.hindsight.engine.Sink;
-import dev.hindsight.engine.Table;
-import dev.hindsight.engine.TupleSet;
-import dev.hindsight.engine.fragment.Fragment;
-import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.JoinTable;
+import dev.hindsight.operators.Sink;
+import dev.hindsight.operators.TupleSet;
+import dev.hindsight.operators.fragment.Fragment;
+import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.plan.Leaves;
 import dev.hindsight.query.run.RemoteFragment.Sent;
 import java.util.ArrayDeque;
@@ -68,7 +68,7 @@ final class LongAnswer {
         if (sent.overlaps() && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
           found = withoutHeld(found, earlierStores);
         }
-        Table table = new Table(remote.tableSlots);
+        JoinTable table = new JoinTable(remote.tableSlots);
         table.addAll(found.columns(), found.size());
         wanted = table.join(run, keyed, sink);
         if (dispatch.forgets()) {

@@ -6,12 +6,12 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.Batch;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Run;
-import dev.hindsight.engine.Sink;
-import dev.hindsight.engine.Table;
-import dev.hindsight.engine.TupleSet;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.JoinTable;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Run;
+import dev.hindsight.operators.Sink;
+import dev.hindsight.operators.TupleSet;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.Transaction;
 import java.util.Collection;
@@ -67,7 +67,7 @@ record OverlayOperator(Operator stored, int[] quad, boolean named, int origin) i
   }
 
   /** The inserted quads that some row may match. */
-  private Table inserted(Run run, Transaction transaction, Batch input) {
+  private JoinTable inserted(Run run, Transaction transaction, Batch input) {
     Terms terms = run.terms();
     Dataset dataset = ((QueryRun) run).query().dataset();
     List<Term> graphs = named ? dataset.namedGraphs() : dataset.defaultGraphs();
@@ -102,7 +102,7 @@ record OverlayOperator(Operator stored, int[] quad, boolean named, int origin) i
                             })
                         .toArray())
             .toArray(int[][]::new);
-    Table table = new Table(quad);
+    JoinTable table = new JoinTable(quad);
     table.addAll(columns, quads.size());
     return table;
   }

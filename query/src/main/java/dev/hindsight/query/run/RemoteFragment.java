@@ -6,10 +6,10 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.TupleSet;
-import dev.hindsight.engine.fragment.Fragment;
-import dev.hindsight.engine.fragment.Page;
-import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.operators.TupleSet;
+import dev.hindsight.operators.fragment.Fragment;
+import dev.hindsight.operators.fragment.FragmentRequests;
+import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.plan.Leaves;
 import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.wire.Fiber;
@@ -80,9 +80,9 @@ final class RemoteFragment {
       Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
       Encoder head = Encoder.SPARES.borrow();
 
-      Requests.open(
+      FragmentRequests.open(
           head,
-          new Requests.Header(
+          new FragmentRequests.Header(
               shard.id(),
               catalog.version(),
               catalog.lastCommit(shard.id()),

@@ -2,14 +2,14 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.engine.Batch;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Run;
-import dev.hindsight.engine.Sink;
-import dev.hindsight.engine.Table;
-import dev.hindsight.engine.TupleSet;
-import dev.hindsight.engine.fragment.Fragment;
-import dev.hindsight.engine.fragment.Page;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.JoinTable;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Run;
+import dev.hindsight.operators.Sink;
+import dev.hindsight.operators.TupleSet;
+import dev.hindsight.operators.fragment.Fragment;
+import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Leaves;
 import dev.hindsight.query.prune.Covers;
@@ -30,7 +30,7 @@ final class RemoteOperator implements Operator {
   /** The keys that one run has asked about, and the rows that they gave. */
   private final class Memory {
     final TupleSet keys = new TupleSet(fragment.keys().length);
-    final Table rows = new Table(remote.tableSlots);
+    final JoinTable rows = new JoinTable(remote.tableSlots);
     final List<Sent> pending = new ArrayList<>();
 
     boolean mayLackStores;
@@ -232,7 +232,7 @@ final class RemoteOperator implements Operator {
     }
     memory.pending.clear();
     memory.rows.addAll(rows.columns(), rows.size());
-    long bytes = Table.bytes(columns.length, rows.size());
+    long bytes = JoinTable.bytes(columns.length, rows.size());
     memory.bytes += bytes;
     run.reserve(bytes);
   }

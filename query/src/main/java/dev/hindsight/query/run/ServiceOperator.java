@@ -8,11 +8,11 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
-import dev.hindsight.engine.Batch;
-import dev.hindsight.engine.Operator;
-import dev.hindsight.engine.Run;
-import dev.hindsight.engine.Sink;
-import dev.hindsight.engine.Table;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.JoinTable;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Run;
+import dev.hindsight.operators.Sink;
 import dev.hindsight.query.plan.Leaves;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +37,7 @@ final class ServiceOperator implements Operator {
 
   /** What a run knows of one endpoint. */
   private static final class Known {
-    @Nullable Table whole;
+    @Nullable JoinTable whole;
     long keys;
   }
 
@@ -140,7 +140,7 @@ final class ServiceOperator implements Operator {
             remote.pattern(),
             use.limit(),
             page -> {
-              Table table = new Table(slots);
+              JoinTable table = new JoinTable(slots);
               table.addAll(page.columns(), page.size());
               boolean wanted = table.join(run, unit, sink);
               if (use.forgets()) {
@@ -167,7 +167,7 @@ final class ServiceOperator implements Operator {
     int step = KEYS_PER_REQUEST;
     for (int from = 0; from < keys.size(); ) {
       List<List<Term>> some = keys.subList(from, Math.min(keys.size(), from + step));
-      Table table = known.whole;
+      JoinTable table = known.whole;
       long bytes = 0;
       if (table == null) {
         try {
@@ -187,7 +187,7 @@ final class ServiceOperator implements Operator {
           continue;
         }
         known.whole = variables.isEmpty() ? table : known.whole;
-        bytes = Table.bytes(slots.length, table.size());
+        bytes = JoinTable.bytes(slots.length, table.size());
         run.reserve(bytes);
       }
       int[] rows =
@@ -203,12 +203,12 @@ final class ServiceOperator implements Operator {
   }
 
   /** Under SILENT, an endpoint that fails gives the one solution that binds nothing. */
-  private Table excuse(QueryRun run, HindsightException failure) {
+  private JoinTable excuse(QueryRun run, HindsightException failure) {
     if (!service.silent() || !isOfEndpoint(failure)) {
       throw failure;
     }
     run.query().deadline().check();
-    Table unit = new Table(new int[0]);
+    JoinTable unit = new JoinTable(new int[0]);
     unit.addAll(new int[0][], 1);
     return unit;
   }
@@ -219,13 +219,13 @@ final class ServiceOperator implements Operator {
   }
 
   /** The whole answer, or null if it is large or the endpoint gives none without keys. */
-  private @Nullable Table ifSmall(QueryRun run, RemoteService remote) {
+  private @Nullable JoinTable ifSmall(QueryRun run, RemoteService remote) {
     try {
-      Table table = fetch(run, remote, remote.pattern(), SMALL_ANSWER_ROWS);
+      JoinTable table = fetch(run, remote, remote.pattern(), SMALL_ANSWER_ROWS);
       if (table == null || table.size() >= SMALL_ANSWER_ROWS) {
         return null;
       }
-      run.reserve(Table.bytes(slots.length, table.size()));
+      run.reserve(JoinTable.bytes(slots.length, table.size()));
       return table;
     } catch (HindsightException failure) {
       if (isOfEndpoint(failure)) {
@@ -236,8 +236,9 @@ final class ServiceOperator implements Operator {
   }
 
   /** Null if the endpoint cut its answer short. The caller reserves the table's memory. */
-  private @Nullable Table fetch(QueryRun run, RemoteService remote, String pattern, long limit) {
-    Table table = new Table(slots);
+  private @Nullable JoinTable fetch(
+      QueryRun run, RemoteService remote, String pattern, long limit) {
+    JoinTable table = new JoinTable(slots);
     try {
       RemoteService.End end =
           remote.read(
@@ -245,12 +246,12 @@ final class ServiceOperator implements Operator {
               limit,
               page -> {
                 table.addAll(page.columns(), page.size());
-                run.reserve(Table.bytes(slots.length, page.size()));
+                run.reserve(JoinTable.bytes(slots.length, page.size()));
                 return true;
               });
       return end == RemoteService.End.WHOLE ? table : null;
     } finally {
-      run.release(Table.bytes(slots.length, table.size()));
+      run.release(JoinTable.bytes(slots.length, table.size()));
     }
   }
 }

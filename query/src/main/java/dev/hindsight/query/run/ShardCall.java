@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.engine.fragment.Delivered;
-import dev.hindsight.engine.fragment.Fragment;
-import dev.hindsight.engine.fragment.Page;
-import dev.hindsight.engine.fragment.Requests;
+import dev.hindsight.operators.fragment.Delivered;
+import dev.hindsight.operators.fragment.Fragment;
+import dev.hindsight.operators.fragment.FragmentRequests;
+import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
@@ -127,7 +127,7 @@ final class ShardCall {
   void readAhead(int rows) {
     if (cursor != 0) {
       run.requested();
-      byte[] next = Requests.next(cursor, rows);
+      byte[] next = FragmentRequests.next(cursor, rows);
       cursor = 0;
       send(chosen, false, next, System.nanoTime());
     }
@@ -215,7 +215,7 @@ final class ShardCall {
   private void release(int copy, long waiting) {
     run.federation()
         .network()
-        .tell(copies.nodes()[copy].name, Service.FRAGMENT, Requests.close(waiting));
+        .tell(copies.nodes()[copy].name, Service.FRAGMENT, FragmentRequests.close(waiting));
   }
 
   private long patienceNanos(long now) {

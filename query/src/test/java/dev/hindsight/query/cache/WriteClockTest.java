@@ -3,7 +3,7 @@ package dev.hindsight.query.cache;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.engine.Footprint;
+import dev.hindsight.operators.Footprint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.engine.Deadline;
-import dev.hindsight.engine.Operator;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.Operator;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;

@@ -1,5 +1,0 @@
-/** A cluster on real machines: its hosts, and the credentials that the operator's folder issues. */
-@NullMarked
-package dev.hindsight.cli.deploy;
-
-import org.jspecify.annotations.NullMarked;

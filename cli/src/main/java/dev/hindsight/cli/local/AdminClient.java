@@ -1,0 +1,127 @@
+package dev.hindsight.cli.local;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.node.NodeControl;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.TextFiles;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A command's seat on the nodes' network, from which it asks nodes and the ledger. */
+public final class AdminClient implements AutoCloseable {
+  private static final long REPORT_TIMEOUT_MILLIS = 1_500;
+
+  /** A command that has just started makes its TLS handshakes slowly, and one after another. */
+  private static final long HANDSHAKE_MILLIS = 40;
+
+  private static final long AUDIT_TIMEOUT_MILLIS = 3_000;
+
+  private final ClusterConfig config;
+  private final Path layoutFile;
+  private final NettyNetwork network;
+  private final LedgerClient ledger;
+
+  AdminClient(ClusterConfig config, Path folder) {
+    this.config = config;
+    this.layoutFile = folder.resolve("last-layout");
+    this.network = new Secrets(folder).connect(config, Secrets.OPERATOR, 1);
+    this.ledger = RemoteLedger.connect(network, config.namesWith(Role.LEDGER));
+  }
+
+  public NettyNetwork network() {
+    return network;
+  }
+
+  public LedgerClient ledger() {
+    return ledger;
+  }
+
+  /** Asks all the nodes at once. */
+  public Map<String, NodeReport> reports(List<String> nodes) {
+    Map<String, CompletableFuture<NodeReport>> asked = new LinkedHashMap<>();
+    long timeoutMillis =
+        REPORT_TIMEOUT_MILLIS + (config.tls() ? HANDSHAKE_MILLIS * nodes.size() : 0);
+    for (String node : nodes) {
+      asked.put(node, NodeReport.ask(network, node, timeoutMillis));
+    }
+    Map<String, NodeReport> reports = new LinkedHashMap<>();
+    asked.forEach((node, report) -> reports.put(node, report.join()));
+    return reports;
+  }
+
+  /** Has the gateways that answer note a command in their audit logs. */
+  public void audit(String command, String result) {
+    byte[] event = NodeControl.auditing(System.getProperty("user.name"), command, result);
+    config.namesWith(Role.GATEWAY).stream()
+        .map(node -> network.call(node, Service.NODE, event, AUDIT_TIMEOUT_MILLIS))
+        .toList()
+        .forEach(noted -> noted.exceptionally(_ -> event).join());
+  }
+
+  public NodeReport report(String node) {
+    return requireNonNull(reports(List.of(node)).get(node));
+  }
+
+  /** The layout now. It is noted in the folder, for when the ledger is down. */
+  public Layout layout() throws IOException {
+    Layout layout = Fiber.await(ledger.snapshot()).layout();
+    Encoder out = new Encoder();
+    layout.encode(out);
+    TextFiles.writePrivate(layoutFile, layoutHeading() + HexFormat.of().formatHex(out.toBytes()));
+    return layout;
+  }
+
+  private String layoutHeading() {
+    return "layout 1 " + config.id() + "\n";
+  }
+
+  /** The layout now if the reports show a working ledger, and else the last that was seen. */
+  public Layout lastKnownLayout(Map<String, NodeReport> reports) throws IOException {
+    List<String> members = config.namesWith(Role.LEDGER);
+    long answering =
+        members.stream()
+            .filter(name -> reports.getOrDefault(name, NodeReport.UNREACHABLE).state().isReady())
+            .count();
+    if (answering > members.size() / 2) {
+      try {
+        return layout();
+      } catch (HindsightException justFailed) {
+        return notedLayout();
+      }
+    }
+    return notedLayout();
+  }
+
+  private Layout notedLayout() throws IOException {
+    String noted = Files.exists(layoutFile) ? TextFiles.read(layoutFile) : "";
+    return noted.startsWith(layoutHeading())
+        ? Layout.decode(
+            new Decoder(HexFormat.of().parseHex(noted.substring(layoutHeading().length()))))
+        : config.firstLayout();
+  }
+
+  @Override
+  public void close() {
+    ledger.close();
+    network.close();
+  }
+}

@@ -1,5 +1,0 @@
-/** What writers and replicas send to replicas. Immutable data, for any thread. */
-@NullMarked
-package dev.hindsight.commit.protocol;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,27 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.catalog.Catalog;
+import java.util.List;
+
+/** Decides what a gateway's copy holds. It is asked about once a second, while queries come. */
+public interface ScopeAssigner {
+  /**
+   * One gateway's share.
+   *
+   * @param holders all gateways with this scope, in an order that they agree on
+   * @param reason why, for an operator
+   */
+  record Assignment(CopyScope scope, List<String> holders, String reason) {}
+
+  Assignment assign(Catalog catalog, Sizes sizes);
+
+  /** Everything that may be copied, in every gateway, if that fits. */
+  static ScopeAssigner everything(CopySettings settings, List<String> gateways) {
+    return (catalog, sizes) -> {
+      CopyScope whole = CopyScope.whole(settings.copiedStores(catalog.layout()));
+      return settings.limitBytes() > 0 && sizes.bytes(catalog, whole) <= settings.limitBytes()
+          ? new Assignment(whole, gateways, "everything fits")
+          : new Assignment(CopyScope.NOTHING, gateways, "the data does not fit");
+    };
+  }
+}

@@ -1,0 +1,69 @@
+package dev.hindsight.copy.placement;
+
+import dev.hindsight.copy.CopyScope;
+import dev.hindsight.copy.Sizes;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
+
+/**
+ * What a gateway says of its copy.
+ *
+ * @param copiedStores the mask of the stores that it may copy
+ * @param allFits whether everything fits, as far as it knows
+ * @param held the {@linkplain #print print} of the scope in service
+ * @param bytes what that takes
+ * @param measured the print of the scope that it last built from extracts
+ * @param measures what that build measured, by store
+ * @param merged whether it came as far as its merge
+ * @param answers how many came from where, by the ordinal of {@code Served}
+ */
+public record CopyReport(
+    long limitBytes,
+    long copiedStores,
+    boolean allFits,
+    long held,
+    long bytes,
+    boolean building,
+    long measured,
+    List<Sizes.Measure> measures,
+    boolean merged,
+    List<Long> answers,
+    String reason) {
+
+  /** Tells scopes apart. */
+  public static long print(CopyScope scope) {
+    Encoder out = scope.encode(new Encoder());
+    return Term.hash(out.array(), 0, out.size());
+  }
+
+  Encoder encode(Encoder out) {
+    return out.number(limitBytes)
+        .signed(copiedStores)
+        .bool(allFits)
+        .fixed(held)
+        .number(bytes)
+        .bool(building)
+        .fixed(measured)
+        .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
+        .bool(merged)
+        .list(answers, Encoder::number)
+        .string(reason);
+  }
+
+  static CopyReport decode(Decoder in) {
+    return new CopyReport(
+        in.number(),
+        in.signed(),
+        in.bool(),
+        in.fixed(),
+        in.number(),
+        in.bool(),
+        in.fixed(),
+        in.list(_ -> new Sizes.Measure(in.real(), in.real())),
+        in.bool(),
+        in.list(Decoder::number),
+        in.string());
+  }
+}

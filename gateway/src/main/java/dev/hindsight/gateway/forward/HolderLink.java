@@ -1,0 +1,131 @@
+package dev.hindsight.gateway.forward;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Another gateway, as one event loop knows it.
+ *
+ * <p>A slow query and a paused process look alike, so one that has been silent for a moment is
+ * pinged. If that goes unanswered too, its queries turn elsewhere, and it gets no more until it has
+ * answered a ping. Silence is counted in ticks of this loop, whose own pauses then blame nobody.
+ */
+final class HolderLink {
+  static final long TICK_MILLIS = 10;
+
+  private static final int PING_AFTER_TICKS = 3;
+  private static final int SILENT_AFTER_TICKS = 10;
+  private static final long PING_MILLIS = 5_000;
+  private static final long PING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** What it said of its load holds this long, so that one that was busy is tried again. */
+  private static final long NEWS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final byte[] PING = Forward.Kind.PING.about(0).toBytes();
+
+  final String name;
+
+  private final Network network;
+  private final List<CompletableFuture<byte[]>> waits = new ArrayList<>();
+  private int silentTicks;
+  private boolean silent;
+  private boolean pinging;
+  private long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
+  private int load;
+  private long loadNanos = System.nanoTime();
+
+  HolderLink(String name, Network network) {
+    this.name = name;
+    this.network = network;
+  }
+
+  /** The reply fails early if the holder falls silent. Pass it to {@link #done} afterwards. */
+  CompletableFuture<byte[]> send(byte[] request, long timeoutMillis) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    waits.add(reply);
+    network
+        .call(name, Service.FORWARD, request, timeoutMillis)
+        .whenComplete(
+            (bytes, failure) -> {
+              if (failure == null) {
+                heard();
+                reply.complete(bytes);
+              } else {
+                ErrorCode code = HindsightException.of(failure).code();
+                silent |= code == ErrorCode.NODE_UNREACHABLE || code == ErrorCode.NOT_READY;
+                reply.completeExceptionally(failure);
+              }
+            });
+    return reply;
+  }
+
+  void done(CompletableFuture<byte[]> reply) {
+    waits.removeIf(each -> each == reply);
+  }
+
+  void cancel(long id) {
+    network.tell(name, Service.FORWARD, Forward.Kind.CANCEL.about(id).toBytes());
+  }
+
+  /** Notes how many queries it says that it has in hand. */
+  void reported(int queries) {
+    load = queries;
+    loadNanos = System.nanoTime();
+  }
+
+  int busyness(long nowNanos) {
+    return 2 * waits.size() + (nowNanos - loadNanos < NEWS_NANOS ? load : 0);
+  }
+
+  /** If it is not, it is pinged now and then. */
+  boolean isAnswering(long nowNanos) {
+    if (silent && nowNanos - pingedNanos > PING_GAP_NANOS) {
+      ping();
+    }
+    return !silent;
+  }
+
+  /** Returns whether it needs another tick. */
+  boolean tick() {
+    if (waits.isEmpty()) {
+      silentTicks = 0;
+      return false;
+    }
+    if (++silentTicks == PING_AFTER_TICKS) {
+      ping();
+    } else if (silentTicks >= SILENT_AFTER_TICKS) {
+      silent = true;
+      HindsightException failure =
+          new HindsightException(ErrorCode.NODE_UNREACHABLE, name + " has gone silent");
+      List.copyOf(waits).forEach(reply -> reply.completeExceptionally(failure));
+    }
+    return true;
+  }
+
+  private void ping() {
+    if (!pinging) {
+      pinging = true;
+      pingedNanos = System.nanoTime();
+      network
+          .call(name, Service.FORWARD, PING, PING_MILLIS)
+          .whenComplete(
+              (_, failure) -> {
+                pinging = false;
+                if (failure == null) {
+                  heard();
+                }
+              });
+    }
+  }
+
+  private void heard() {
+    silentTicks = 0;
+    silent = false;
+  }
+}

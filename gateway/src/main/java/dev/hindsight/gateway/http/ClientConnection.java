@@ -1,0 +1,280 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection. It keeps reading while a request runs, because that is how a lost client
+ * is noticed, and stops only when too much input is waiting.
+ */
+final class ClientConnection extends ChannelDuplexHandler {
+  /** A client that takes nothing for this long is slow, and not just behind. */
+  private static final long STALL_MILLIS = 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int IDLE_MINUTES = 30;
+  private static final int LINGER_SECONDS = 30;
+  private static final int STALLED_MINUTES = 5;
+  private static final int MAX_PIPELINED_MESSAGES = 64;
+
+  /** Closing an idle connection loses a request that is on its way, so a busy client goes first. */
+  private static final int LAST_CALL_MILLIS = 1000;
+
+  final Channel channel;
+  final BodyBudget budget;
+  long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+  private final Consumer<Exchange> handler;
+  private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
+  private @Nullable Exchange current;
+  private boolean started;
+  private boolean handled;
+  private boolean closing;
+  private boolean draining;
+  private @Nullable CompletableFuture<Void> writable;
+  private @Nullable Future<?> watch;
+  private int quietMinutes;
+
+  ClientConnection(Channel channel, BodyBudget budget, Consumer<Exchange> handler) {
+    this.channel = channel;
+    this.budget = budget;
+    this.handler = handler;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    watch = channel.eventLoop().scheduleWithFixedDelay(this::checkQuiet, 1, 1, TimeUnit.MINUTES);
+  }
+
+  private void checkQuiet() {
+    quietMinutes++;
+    boolean stalled =
+        writable != null || (current != null && !current.body().hasArrived() && isReading());
+    if (stalled ? quietMinutes > STALLED_MINUTES : current == null && quietMinutes > IDLE_MINUTES) {
+      channel.close();
+    }
+  }
+
+  private boolean isReading() {
+    return channel.config().isAutoRead();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    quietMinutes = 0;
+    if (pipelined.isEmpty() && canTake()) {
+      take(message);
+    } else {
+      pipelined.add(message);
+      adjustReading();
+    }
+  }
+
+  private boolean canTake() {
+    return current == null ? channel.isWritable() || closing : !current.body().hasArrived();
+  }
+
+  private void take(Object message) {
+    if (message instanceof HttpRequest request && !closing) {
+      current = new Exchange(this, request);
+      started = false;
+      handled = false;
+    }
+    Exchange exchange = current;
+    if (exchange != null && message instanceof HttpContent content) {
+      if (content.decoderResult().isFailure()) {
+        closing = true;
+        if (handled) {
+          channel.close();
+        }
+        exchange.body().fail(new HindsightException(ErrorCode.BAD_REQUEST, "a malformed body"));
+      } else {
+        exchange.body().add(content.content(), content instanceof LastHttpContent);
+      }
+      if (exchange.body().hasArrived()) {
+        proceed();
+      }
+    }
+    ReferenceCountUtil.release(message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    proceed();
+    adjustReading();
+  }
+
+  /** Starts the current request, or retires it once it is both read and handled. */
+  private void proceed() {
+    Exchange exchange = current;
+    if (exchange != null && !started) {
+      started = true;
+      Fiber.start(channel.eventLoop(), () -> handle(exchange));
+    } else if (exchange != null && handled && exchange.body().hasArrived()) {
+      current = null;
+      if (!pipelined.isEmpty()) {
+        channel.eventLoop().execute(this::takePipelined);
+      }
+    }
+  }
+
+  private Exchange handle(Exchange exchange) {
+
+    try {
+      exchange.checkWellFormed();
+      handler.accept(exchange);
+    } catch (RuntimeException | Error failure) {
+      exchange.fail(HindsightException.of(failure));
+    } finally {
+      exchange.release();
+      handled = true;
+      proceed();
+      adjustReading();
+    }
+    return exchange;
+  }
+
+  private void takePipelined() {
+    while (!pipelined.isEmpty() && canTake()) {
+      take(pipelined.remove());
+    }
+    proceed();
+    adjustReading();
+  }
+
+  void adjustReading() {
+    boolean wanted =
+        pipelined.size() < MAX_PIPELINED_MESSAGES && (current == null || !current.body().isFull());
+    if (wanted != isReading()) {
+      quietMinutes = 0;
+      channel.config().setAutoRead(wanted);
+    }
+  }
+
+  /** Whether this response is the last. Requests after it are dropped. */
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Makes the next response the last. If no request comes for it, the connection closes. */
+  void drain() {
+    draining = true;
+    channel.eventLoop().schedule(this::closeOnceIdle, LAST_CALL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  private void closeOnceIdle() {
+    if (current == null && pipelined.isEmpty()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (channel.isActive()) {
+      drain();
+    }
+  }
+
+  void interrupt(HindsightException cause) {
+    if (current != null) {
+      current.interrupt(cause);
+    }
+  }
+
+  void closeAfterResponse() {
+    closing = true;
+  }
+
+  /**
+   * Closes after the last response. Closing on unread input would reset it, so that is let pass.
+   */
+  void finish(boolean wellFormed) {
+    if ((wellFormed && (current == null || current.body().hasArrived())) || !channel.isActive()) {
+      channel.close();
+    } else {
+      ((DuplexChannel) channel).shutdownOutput();
+      channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Waits until the client has taken enough of the response, or until {@link #wakeWriter}. */
+  void awaitWritable(Consumer<Runnable> stalled) {
+    if (!channel.isWritable() && channel.isActive()) {
+      quietMinutes = 0;
+      CompletableFuture<Void> waiting = new CompletableFuture<>();
+      writable = waiting;
+      Fiber.await(waiting.copy().completeOnTimeout(null, STALL_MILLIS, TimeUnit.MILLISECONDS));
+      if (!waiting.isDone()) {
+        stalled.accept(() -> Fiber.await(waiting));
+      }
+    }
+  }
+
+  void wakeWriter() {
+    CompletableFuture<Void> waiting = writable;
+    writable = null;
+    if (waiting != null) {
+      // Not from inside Netty's flush, which would hold back the fiber's next write.
+      channel.eventLoop().execute(() -> waiting.complete(null));
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      wakeWriter();
+      if (!pipelined.isEmpty()) {
+        channel.eventLoop().execute(this::takePipelined);
+      }
+    }
+  }
+
+  /** Breaks off an answer that has begun. TLS would otherwise say goodbye as if it were whole. */
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    if (current != null && current.response().isCommitted() && !current.response().hasEnded()) {
+      current.interrupt(new HindsightException(ErrorCode.CANCELLED, "the connection is closing"));
+    }
+    context.close(promise);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    if (watch != null) {
+      watch.cancel(false);
+    }
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+    interrupt(new HindsightException(ErrorCode.CANCELLED, "the client has gone"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (!(failure instanceof IOException || failure instanceof DecoderException)) {
+      LOG.warn("Closing the connection from {}", channel.remoteAddress(), failure);
+    }
+    channel.close();
+  }
+}

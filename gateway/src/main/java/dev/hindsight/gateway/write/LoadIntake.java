@@ -1,0 +1,175 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.audit.RequestEvents;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.rdf.QuadSink;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the statements of a load from its parsers. A few are held and written like an update, so
+ * that small uploads make no segment; once there are more, they all go to a bulk load.
+ */
+final class LoadIntake {
+  private static final int HELD_QUADS = 2000;
+  private static final int HELD_BYTES = 512 << 10;
+
+  private final Call call;
+  private final Commits commits;
+  private final Write rest;
+  private final Term usualGraph;
+  private final boolean deleting;
+  private final UploadedFiles.Mode mode;
+  private final Rights rights;
+  private final Catalog catalog;
+  private final List<Sink> sinks = new ArrayList<>();
+  private final Set<Term> checkedGraphs = ConcurrentHashMap.newKeySet();
+  private @Nullable BulkLoad bulk;
+
+  /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
+  LoadIntake(
+      Call call,
+      Commits commits,
+      Write rest,
+      Term usualGraph,
+      UploadedFiles.Mode mode,
+      boolean deleting,
+      int threads) {
+    this.call = call;
+    this.commits = commits;
+    this.rest = rest;
+    this.usualGraph = usualGraph;
+    this.deleting = deleting;
+    this.mode = mode;
+    rights = call.rights();
+    catalog = call.catalog();
+    checkGraph(usualGraph);
+    for (int i = 0; i < threads; i++) {
+      sinks.add(new Sink());
+    }
+  }
+
+  List<? extends QuadSink> sinks() {
+    return sinks;
+  }
+
+  long count() {
+    return sinks.stream().mapToLong(sink -> sink.count).sum();
+  }
+
+  private void checkGraph(Term graph) {
+    if (checkedGraphs.add(graph)) {
+      rights.requireWrite(catalog, graph, commits.store());
+      int home = catalog.home(graph);
+      if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "the files replace store %s, and name the graph %s of store %s"
+                .formatted(commits.store().name(), graph, catalog.layout().store(home).name()));
+      }
+    }
+  }
+
+  private synchronized BulkLoad bulk() {
+    if (bulk == null) {
+      bulk = Fiber.await(call.backend().writer().beginLoad(commits.prepare(rest)));
+    }
+    return bulk;
+  }
+
+  /** Passes on what the sinks still hold. It blocks. */
+  void close() {
+    // However small, a replacement is a bulk write, so that it can be rolled back.
+    if (bulk != null
+        || mode == UploadedFiles.Mode.REPLACE_GRAPH
+        || mode == UploadedFiles.Mode.REPLACE_STORE) {
+      sinks.forEach(sink -> sink.feed().close());
+    }
+  }
+
+  /** Commits, in the request's fiber, and returns the version. */
+  long commit() {
+    if (!call.caller().isAnonymous()) {
+      // The token may have been revoked, or a new graph given a home, while the files came.
+      call.renewCatalog();
+    }
+    if (bulk != null) {
+      RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
+      return mode == UploadedFiles.Mode.REPLACE_STORE
+          ? commits.replaceStore(bulk, rest.homes(), checkedGraphs)
+          : commits.commit(bulk, rest, checkedGraphs);
+    }
+    List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
+    return commits.commit(
+        Write.of(rest.clearedGraphs(), deleting ? quads : List.of(), deleting ? List.of() : quads)
+            .withHomes(rest.homes()));
+  }
+
+  /** Does nothing after a commit. */
+  void abort() {
+    if (bulk != null) {
+      bulk.abort();
+    }
+  }
+
+  private final class Sink implements QuadSink {
+    private final Slice usual = new Slice().set(usualGraph);
+    private final List<Quad> held = new ArrayList<>();
+    private long heldBytes;
+    private long count;
+    private BulkLoad.@Nullable Feed feed;
+
+    @Override
+    public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice named) {
+      if (named != null
+          && (mode == UploadedFiles.Mode.PUT || mode == UploadedFiles.Mode.REPLACE_GRAPH)
+          && !named.toTerm().equals(usualGraph)) {
+        throw new HindsightException(
+            ErrorCode.BAD_DATA,
+            "the request replaces the one graph %s, and the body names another, %s; a plain POST adds to several"
+                .formatted(usualGraph, named.toTerm()));
+      }
+      if (named != null
+          && (rights.write() != Rights.ALL || mode == UploadedFiles.Mode.REPLACE_STORE)) {
+        checkGraph(named.toTerm());
+      }
+      if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {
+        throw new HindsightException(
+            ErrorCode.BAD_DATA, "a file cannot name a blank node to delete; use DELETE WHERE");
+      }
+      if (++count % HELD_QUADS == 0) {
+        call.deadline().check();
+      }
+      Slice graph = named == null ? usual : named;
+      if (feed == null && count < HELD_QUADS && heldBytes < HELD_BYTES) {
+        held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
+        heldBytes += subject.length() + predicate.length() + object.length() + graph.length();
+      } else {
+        feed().add(subject, predicate, object, graph);
+      }
+    }
+
+    BulkLoad.Feed feed() {
+      if (feed == null) {
+        feed = deleting ? bulk().deleter() : bulk().inserter();
+        held.forEach(feed::add);
+        held.clear();
+      }
+      return feed;
+    }
+  }
+}

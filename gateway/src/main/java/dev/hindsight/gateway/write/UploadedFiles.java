@@ -1,0 +1,271 @@
+package dev.hindsight.gateway.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.TokenSecrets;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.RdfReader;
+import dev.hindsight.rdf.Syntax;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.Write;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.james.mime4j.MimeException;
+import org.apache.james.mime4j.stream.EntityState;
+import org.apache.james.mime4j.stream.MimeConfig;
+import org.apache.james.mime4j.stream.MimeTokenStream;
+import org.apache.james.mime4j.stream.NameValuePair;
+import org.apache.james.mime4j.stream.RawField;
+import org.apache.james.mime4j.stream.RawFieldParser;
+import org.jspecify.annotations.Nullable;
+
+/** The files in a request's body, loaded as one write. */
+public final class UploadedFiles {
+  public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+  private static final int MAX_REJECTS = 100_000;
+
+  /** What the files take the place of. */
+  public enum Mode {
+    ADD,
+    /** One graph. A few statements are an ordinary small write. */
+    PUT,
+    REPLACE_GRAPH,
+    REPLACE_STORE
+  }
+
+  private final Call call;
+  private final LoadIntake intake;
+  private final @Nullable String format;
+  private final @Nullable String base;
+  private final boolean skipping;
+  private final boolean keepsLabels;
+  private final List<String> rejects = new ArrayList<>();
+
+  /** Of every file's syntax and bytes, if the request has an idempotency key. */
+  private final @Nullable MessageDigest content;
+
+  private UploadedFiles(Call call, LoadIntake intake, @Nullable String usualBase, boolean keyed) {
+    content = keyed ? TokenSecrets.newDigest() : null;
+    this.call = call;
+    this.intake = intake;
+    format = call.parameters().one("format");
+    String given = call.parameters().one("base");
+    base = given == null ? usualBase : TermRules.iri(given).text();
+    skipping = call.parameters().flag("skip-bad");
+    keepsLabels = keepsLabels(call);
+  }
+
+  /** Whether a load names blank nodes by their labels, which may be those of any store's data. */
+  public static boolean keepsLabels(Call call) {
+    boolean keeps = call.parameters().flag("keep-labels");
+    if (keeps) {
+      String name = call.parameters().one("store");
+      Store own = name == null ? null : call.catalog().layout().store(name);
+      // A replacement writes to no other store, so this one's owner may restore it.
+      boolean restoresOwn =
+          own != null
+              && call.parameters().flag("replace")
+              && (call.rights().admin() & own.mask()) != 0;
+      if (!restoresOwn) {
+        call.rights().requireAdmin();
+      }
+    }
+    return keeps;
+  }
+
+  /**
+   * Reads the body and commits it, and describes what was loaded.
+   *
+   * @param graph takes the statements that name no graph
+   * @param mode what is cleared first
+   */
+  public static Map<String, Object> run(
+      Call call, Commits commits, Term graph, Mode mode, @Nullable String base) {
+    Exchange exchange = call.exchange();
+    boolean deleting = call.parameters().flag("delete");
+    Write rest = Write.of(mode == Mode.ADD ? List.of() : List.of(graph), List.of(), List.of());
+    if (call.parameters().one("store") != null && !deleting) {
+      rest = rest.withHomes(Map.of(graph, commits.store().name()));
+    }
+    LoadIntake intake = new LoadIntake(call, commits, rest, graph, mode, deleting, THREADS);
+    UploadedFiles upload = new UploadedFiles(call, intake, base, commits.hasKey());
+    String name = Objects.requireNonNullElse(call.parameters().one("name"), "the upload");
+    String type = exchange.mediaType();
+    String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
+    Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
+    InputStream body = exchange.stream();
+    try (RightOfWay _ = commits.rightOfWay()) {
+      Fiber.await(
+          CompletableFuture.runAsync(
+              () -> {
+                if (syntax == null) {
+                  upload.readParts(body, typeHeader);
+                } else {
+                  upload.read(body, name, syntax);
+                }
+                intake.close();
+              },
+              call.backend().workers()));
+      if (upload.content != null) {
+        commits.fingerprint(upload.content.digest());
+      }
+      return Json.object(
+          "version",
+          intake.commit(),
+          "triples",
+          intake.count(),
+          "skipped",
+          upload.rejects.size(),
+          "rejects",
+          upload.rejects);
+    } finally {
+      intake.abort();
+    }
+  }
+
+  /** A stated format decides; then a media type that is particular to RDF; then the file's name. */
+  static Syntax syntaxOf(@Nullable String format, String mediaType, String name) {
+    Syntax byType = mediaType.equals("text/plain") ? Syntax.N_TRIPLES : Syntax.named(mediaType);
+    Syntax byName = Syntax.ofFile(name);
+    boolean particular = byType != null && byType.mediaType().equals(mediaType);
+    Syntax syntax =
+        format != null ? Syntax.named(format) : particular || byName == null ? byType : byName;
+    if (syntax == null
+        && format == null
+        && (Syntax.isArchive(name) || mediaType.equals("application/zip"))) {
+      // Any will do, since each of its files is read as its own name says.
+      return Syntax.N_QUADS;
+    }
+    if (syntax == null) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+          "the syntax of "
+              + name
+              + " is not known; give its format: nt, nq, ttl, trig, rdf or jsonld");
+    }
+    return syntax;
+  }
+
+  static RdfReader readerFor(Call call) {
+    Fetcher fetcher = call.backend().fetcher();
+    return new RdfReader(
+        call.backend().workers(),
+        context ->
+            new ByteArrayInputStream(
+                fetcher
+                    .fetch(context.toString(), Syntax.JSON_LD.mediaType(), call.deadline())
+                    .body()));
+  }
+
+  private void read(InputStream file, String name, Syntax syntax) {
+    if (content == null) {
+      parse(file, name, syntax);
+      return;
+    }
+    MessageDigest digest = TokenSecrets.newDigest();
+    InputStream digested =
+        new DigestInputStream(file, digest) {
+          @Override
+          public void close() {
+            // A parser may stop, and close its input, before the end.
+          }
+        };
+    parse(digested, name, syntax);
+    try {
+      digested.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException broken) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, name + " breaks off: " + broken.getMessage());
+    }
+    content.update(digest.digest(syntax.mediaType().getBytes(UTF_8)));
+  }
+
+  private void parse(InputStream file, String name, Syntax syntax) {
+    long goodBefore = intake.count();
+    int badBefore = rejects.size();
+    readerFor(call)
+        .read(
+            file,
+            new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels),
+            intake.sinks());
+    if (intake.count() == goodBefore && rejects.size() > badBefore) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA, "no line is good; the first is " + rejects.get(badBefore));
+    }
+  }
+
+  private void reject(String problem) {
+    if (rejects.size() == MAX_REJECTS) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA, "over 100,000 lines are bad, such as " + rejects.getFirst());
+    }
+    rejects.add(problem);
+  }
+
+  private void readParts(InputStream body, String contentType) {
+    // Strict, so that a body with no closing boundary is an error and not a shorter load.
+    MimeTokenStream parts =
+        new MimeTokenStream(
+            MimeConfig.custom()
+                .setStrictParsing(true)
+                .setMaxContentLen(-1)
+                .setMaxLineLen(8192)
+                .build());
+    parts.parseHeadless(body, contentType);
+    String name = "a part";
+    boolean hasPart = false;
+    try {
+      for (EntityState state = parts.getState();
+          state != EntityState.T_END_OF_STREAM;
+          state = parts.next()) {
+        if (state == EntityState.T_START_BODYPART) {
+          name = "a part";
+          hasPart = true;
+        } else if (state == EntityState.T_FIELD
+            && parts.getField().getName().equalsIgnoreCase("Content-Disposition")) {
+          name = fileName((RawField) parts.getField()).orElse(name);
+        } else if (state == EntityState.T_BODY) {
+          Syntax syntax = syntaxOf(format, parts.getBodyDescriptor().getMimeType(), name);
+          read(parts.getDecodedInputStream(), name, syntax);
+        }
+      }
+    } catch (IOException | MimeException bad) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the multipart body is malformed: " + bad.getMessage());
+    }
+    if (!hasPart) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "the multipart body holds no file");
+    }
+  }
+
+  private static Optional<String> fileName(RawField disposition) {
+    return RawFieldParser.DEFAULT.parseRawBody(disposition).getParams().stream()
+        .filter(parameter -> parameter.getName().equalsIgnoreCase("filename"))
+        .map(NameValuePair::getValue)
+        .findFirst();
+  }
+}

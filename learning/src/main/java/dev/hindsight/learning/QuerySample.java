@@ -1,0 +1,105 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A fair sample of a class's recent queries, for trials to replay. The learning thread owns it. */
+final class QuerySample {
+  static final int SIZE = 12;
+  private static final int WINDOW_RUNS = 96;
+
+  /** How old the queries of a duel may be. It adds to {@link Lease#TERM_NANOS}. */
+  static final long LATEST_NANOS = 12_000_000_000L;
+
+  private static final int LEAST_LATEST = 3;
+  private static final int MAX_BYTES_PER_PARAMETER = 256;
+
+  /** A query that was answered lately, and the work that a plan needed for it. */
+  record Recent(Query query, String plan, double micros) {}
+
+  private record Entry(Recent recent, long offeredNanos) {}
+
+  /** The oldest first. */
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** About the runs in the last {@link #LATEST_NANOS}, as of the last offer. */
+  private double latestRuns;
+
+  private long lastOfferNanos;
+
+  /** This query stands for {@code runs} of the {@code recentRuns} that came with it. */
+  void offer(Recent recent, long runs, long recentRuns, long nowNanos) {
+    Term[] parameters = recent.query().parameters();
+    if (Arrays.stream(parameters).mapToLong(term -> term.bytes().length).sum()
+        > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)) {
+      return;
+    }
+    long idleNanos = entries.isEmpty() ? 0 : nowNanos - lastOfferNanos;
+    latestRuns = latestRuns * Math.exp(-(double) idleNanos / LATEST_NANOS) + (double) runs;
+    lastOfferNanos = nowNanos;
+    long window = Math.max(Math.min(WINDOW_RUNS, (long) latestRuns), recentRuns);
+    if (entries.size() == SIZE) {
+      if (ThreadLocalRandom.current().nextLong(Math.max(1, window)) >= runs * SIZE) {
+        return;
+      }
+      entries.removeFirst();
+    }
+    entries.add(new Entry(recent, nowNanos));
+  }
+
+  /** Drops a query that its user gave up. */
+  void withdraw(Query query) {
+    entries.removeIf(entry -> Arrays.equals(entry.recent.query.parameters(), query.parameters()));
+  }
+
+  void clear() {
+    entries.clear();
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  /** The last few seconds, shuffled. Older constants must not keep a plan in use. */
+  List<Recent> latest() {
+    return newest(LATEST_NANOS, LEAST_LATEST);
+  }
+
+  /** Twice as far back, for a verdict by majority: the latest are still half of these. */
+  List<Recent> lately() {
+    return newest(2 * LATEST_NANOS, 2 * LEAST_LATEST + 1);
+  }
+
+  List<Recent> shuffled() {
+    return newest(0, SIZE);
+  }
+
+  /** Takes a trial's figure for one of the queries, to save running it again. */
+  void remeasure(Recent fresh) {
+    entries.replaceAll(
+        old -> old.recent.query == fresh.query ? new Entry(fresh, old.offeredNanos) : old);
+  }
+
+  /** Keeps the queries, and no longer says which plan needed their work. */
+  void forgetPlans() {
+    entries.replaceAll(
+        old -> new Entry(new Recent(old.recent.query, "", old.recent.micros), old.offeredNanos));
+  }
+
+  private List<Recent> newest(long nanos, int least) {
+    long fresh = entries.stream().filter(it -> lastOfferNanos - it.offeredNanos <= nanos).count();
+    List<Recent> picked = new ArrayList<>();
+    entries.reversed().stream().limit(Math.max(least, fresh)).forEach(it -> picked.add(it.recent));
+    Collections.shuffle(picked);
+    return picked;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.learning.history.FanOut;
+import dev.hindsight.learning.history.Moments;
+import dev.hindsight.learning.history.Runs;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.run.PreparedPlan;
+import java.util.List;
+
+/** Adds up runs of one plan. */
+final class RunTotals {
+  private final Cell cell;
+  private final Selection selection;
+  private final PreparedPlan plan;
+  private final long[] rowsIn;
+  private final long[] rowsOut;
+  private Query query;
+  private double queryMicros;
+  private boolean detoured;
+  private long count;
+  private long covered;
+  private long stores;
+  private double micros;
+  private double logWork;
+  private double logWorkSquares;
+  private double logLatency;
+  private double logLatencySquares;
+
+  RunTotals(Cell cell, Selection selection, PreparedPlan plan, Query query) {
+    this.cell = cell;
+    this.selection = selection;
+    this.plan = plan;
+    this.query = query;
+    rowsIn = new long[cell.shape.outline.items()];
+    rowsOut = new long[rowsIn.length];
+  }
+
+  /** The sample of a single run, which may have been cut off. */
+  static Sample whole(
+      Sample.Kind kind, Cell cell, PreparedPlan plan, Query query, RunStats run, long nanos) {
+    double work = run.work().micros();
+    Runs runs =
+        run.finished()
+            ? new Runs(
+                1,
+                0,
+                run.stores(),
+                work,
+                Moments.of(log(work), 1),
+                Moments.of(log((double) nanos), 1))
+            : new Runs(1, 1, run.stores(), 0, Moments.NONE, Moments.NONE);
+    return sample(kind, cell, plan, query, runs, Beliefs.observed(plan.choices(), run));
+  }
+
+  /** The sample of a run that ended in an error. */
+  static Sample failure(Cell cell, PreparedPlan plan, Query query) {
+    Runs runs = new Runs(1, 1, 0, 0, Moments.NONE, Moments.NONE);
+    return sample(Sample.Kind.FAILURE, cell, plan, query, runs, List.of());
+  }
+
+  void add(Query ran, RunStats run, long nanos) {
+    query = ran;
+    queryMicros = run.work().micros();
+    detoured = run.detoured();
+    count++;
+    covered += selection.forecast().covers(queryMicros) ? 1 : 0;
+    stores |= run.stores();
+    micros += queryMicros;
+    double work = log(queryMicros);
+    logWork += work;
+    logWorkSquares += work * work;
+    double latency = log((double) nanos);
+    logLatency += latency;
+    logLatencySquares += latency * latency;
+    for (int item = 0; item < rowsIn.length; item++) {
+      rowsIn[item] += run.rowsIn()[item];
+      rowsOut[item] += run.rowsOut()[item];
+    }
+  }
+
+  Observation observation() {
+    Runs runs =
+        new Runs(
+            count,
+            0,
+            stores,
+            micros,
+            new Moments(count, logWork, logWorkSquares),
+            new Moments(count, logLatency, logLatencySquares));
+    List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
+    Sample sample = sample(Sample.Kind.FOLDED, cell, plan, query, runs, steps);
+    return new Observation(
+        cell, selection, sample, query, queryMicros, detoured, covered, null, false);
+  }
+
+  private static Sample sample(
+      Sample.Kind kind, Cell cell, PreparedPlan plan, Query query, Runs runs, List<FanOut> steps) {
+    return new Sample(
+        kind, cell.shape.id, cell.key, plan.id(), query.catalog().version(), runs, steps);
+  }
+
+  private static double log(double value) {
+    return Math.log(Math.max(1, value));
+  }
+}

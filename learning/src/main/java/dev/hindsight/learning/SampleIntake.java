@@ -1,0 +1,149 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.Runs;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Query;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes the event loops' samples to the log, and keeps each cell's forecast up to date. */
+final class SampleIntake {
+  private static final int RARE_QUERIES = 12;
+  private static final long RARE_GAP_NANOS = 10_000_000_000L;
+
+  private final LogClient log;
+  private final Decisions decisions;
+  private final Explorer explorer;
+  private final Guard guard;
+  private long finished;
+  private long covered;
+  private long replanned;
+  private double workMicros;
+
+  SampleIntake(LogClient log, Decisions decisions, Explorer explorer, Guard guard) {
+    this.decisions = decisions;
+    this.log = log;
+    this.explorer = explorer;
+    this.guard = guard;
+  }
+
+  void take(List<Observation> observations, long nowNanos) {
+    Map<Cell, Long> runs = new HashMap<>();
+    observations.forEach(seen -> runs.merge(seen.cell(), seen.sample().runs().count(), Long::sum));
+    runs.keySet().forEach(cell -> noticeChangedData(cell, nowNanos));
+    observations.forEach(seen -> take(seen, runs.getOrDefault(seen.cell(), 0L), nowNanos));
+    observations.stream()
+        .filter(Observation::abandoned)
+        .forEach(seen -> seen.cell().abandon(seen.query()));
+    for (Cell cell : runs.keySet()) {
+      Study study = cell.study;
+      cell.rare =
+          study.queriesOfThisPlan < RARE_QUERIES || nowNanos - study.lastSeenNanos > RARE_GAP_NANOS;
+      study.lastSeenNanos = nowNanos;
+      forecast(cell);
+      guard.onTraffic(cell, nowNanos);
+      noteOwnChange(cell);
+    }
+  }
+
+  void addMetrics(Map<String, Number> metrics) {
+    metrics.put("hindsight_forecast_runs_total", finished);
+    metrics.put("hindsight_forecast_covered_total", covered);
+    metrics.put("hindsight_queries_replanned_total", replanned);
+    metrics.put("hindsight_query_work_seconds_total", workMicros / 1e6);
+  }
+
+  private void take(Observation seen, long recentRuns, long nowNanos) {
+    Cell cell = seen.cell();
+    Study study = cell.study;
+    Sample sample = seen.sample();
+    Selection selection = seen.selection();
+    log.append(sample);
+    boolean current = selection.era() == study.era;
+    if (current) {
+      study.history.add(sample);
+    }
+    if (sample.kind() == Sample.Kind.FAILURE) {
+      return;
+    }
+    Runs runs = sample.runs();
+    finished += runs.count();
+    covered += seen.covered();
+    study.queries += runs.count();
+    study.queriesOfThisPlan += runs.count();
+    study.lease.count(runs.logWork());
+    cell.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
+    boolean showsPlansWork = current && !seen.detoured();
+    String plan = showsPlansWork ? selection.plan().id() : "";
+    if (cell.shape.isReplayable) {
+      // A copy that keeps nothing of its request alive.
+      Query bare = seen.query().replay(selection.catalog(), Deadline.afterMillis(0));
+      study.panel.offer(
+          new QuerySample.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
+    }
+    if (seen.rescue() != null) {
+      replanned++;
+      study.suggestion = seen.rescue();
+    }
+    if (showsPlansWork && cell.mayHaveTwin() && selection.forecast().isOutlier(seen.micros())) {
+      cell.markHeavy(seen.query());
+    }
+    double micros = Math.max(runs.work(), seen.micros());
+    workMicros += micros;
+    explorer.onTraffic(cell, micros, nowNanos);
+  }
+
+  private static void noticeChangedData(Cell cell, long nowNanos) {
+    Study study = cell.study;
+    int era = cell.selected().era();
+    if (era != study.era) {
+      study.era = era;
+      study.restart();
+      study.lease.shorten(nowNanos);
+      cell.forgetHeavy();
+    }
+  }
+
+  /** Changes that the model or a lapsed lease made here, with no decision, are on record too. */
+  private void noteOwnChange(Cell cell) {
+    Selection selection = cell.selected();
+    Study study = cell.study;
+    String plan = selection.isLearned() ? selection.plan().id() : "";
+    if (plan.equals(study.notedPlan)) {
+      return;
+    }
+    study.notedPlan = plan;
+    Decision decision = decisions.current(cell.shape.id, cell.key);
+    if (!selection.pinned() && !plan.equals(decision == null ? "" : decision.plan())) {
+      study.note(
+          new Decision(
+              cell.shape.id,
+              cell.key,
+              0,
+              plan,
+              new byte[0],
+              0,
+              System.currentTimeMillis(),
+              selection.reason()));
+    }
+  }
+
+  private static void forecast(Cell cell) {
+    Selection selection = cell.selected();
+    Runs runs = cell.study.history.runsOf(selection.plan().id());
+    Forecast old = selection.forecast();
+    Forecast next = Forecast.of(runs);
+    // Each new selection starts a new fold, so a forecast that has settled is left alone.
+    // One with a plan in reserve keeps that plan's budget, so that the baseline cannot run long.
+    if (next.runs() >= 2
+        && selection.reserve() == null
+        && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
+      cell.fanOuts = Map.copyOf(cell.study.history.steps());
+      cell.selection.compareAndSet(selection, selection.expecting(next));
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+
+/**
+ * How the search for a class's plan stands, as the gateway that is at it tells the others.
+ *
+ * @param onTrial whether a trial has just begun
+ * @param misses searches in a row that found nothing better
+ * @param micros what the last one cost
+ * @param rejected the plans that have lost a trial
+ */
+record SearchProgress(
+    String shape, long key, boolean onTrial, int misses, double micros, List<Long> rejected) {
+
+  static SearchProgress of(Cell cell) {
+    Study study = cell.study;
+    return new SearchProgress(
+        cell.shape.id,
+        cell.key,
+        study.onTrial,
+        study.misses,
+        study.lastSearchMicros,
+        study.onTrial ? List.of() : List.copyOf(study.verdicts.keySet()));
+  }
+
+  void write(Encoder out) {
+    out.string(shape).number(key).bool(onTrial).number(misses).real(micros);
+    out.list(rejected, Encoder::fixed);
+  }
+
+  static SearchProgress read(Decoder in) {
+    return new SearchProgress(
+        in.string(), in.number(), in.bool(), in.natural(), in.real(), in.list(Decoder::fixed));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.hindsight.learning;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.learning.history.Sample;
+import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.run.QueryEngine;
+import dev.hindsight.wire.Fiber;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs trials on the event loops, and brings what they show back to the learning thread. */
+final class TrialRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TrialRunner.class);
+
+  /** How a trial ended: with a result, or with none if a run failed. */
+  record Outcome<T>(@Nullable T result, double spentMicros) {}
+
+  private final QueryEngine engine;
+  private final EventExecutorGroup loops;
+  private final Supplier<CompletableFuture<Catalog>> snapshots;
+  private final Executor thread;
+  private final LogClient log;
+  private long runs;
+  private double spentMicros;
+
+  TrialRunner(
+      QueryEngine engine,
+      EventExecutorGroup loops,
+      Supplier<CompletableFuture<Catalog>> snapshots,
+      Executor thread,
+      LogClient log) {
+    this.engine = engine;
+    this.loops = loops;
+    this.snapshots = snapshots;
+    this.thread = thread;
+    this.log = log;
+  }
+
+  /** Runs one trial. The future completes, never exceptionally, on the learning thread. */
+  <T> CompletableFuture<Outcome<T>> run(Cell cell, Function<Trial, T> experiment) {
+    return start(
+        cell,
+        Trial.BUDGET_MICROS,
+        Deadline.afterMillis(Trial.DEADLINE_MILLIS),
+        experiment,
+        trial -> absorb(cell, trial));
+  }
+
+  /** The same with no budget but a deadline, and nothing is learned from it. */
+  <T> CompletableFuture<Outcome<T>> measure(
+      Cell cell, Deadline deadline, Function<Trial, T> experiment) {
+    return start(cell, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);
+  }
+
+  long runs() {
+    return runs;
+  }
+
+  double spentMicros() {
+    return spentMicros;
+  }
+
+  private <T> CompletableFuture<Outcome<T>> start(
+      Cell cell,
+      double budgetMicros,
+      Deadline deadline,
+      Function<Trial, T> experiment,
+      Function<Trial, Double> settle) {
+    AtomicReference<@Nullable Trial> begun = new AtomicReference<>();
+    return Fiber.start(
+            loops.next(),
+            () -> {
+              Trial trial =
+                  new Trial(engine, cell, Fiber.await(snapshots.get()), budgetMicros, deadline);
+              begun.set(trial);
+              return experiment.apply(trial);
+            })
+        .handleAsync(
+            (result, failure) -> {
+              if (failure != null && HindsightException.of(failure).code() == ErrorCode.INTERNAL) {
+                LOG.warn("A trial of shape {} failed", cell.shape.id, failure);
+              }
+              Trial trial = begun.get();
+              return new Outcome<>(result, trial == null ? 0 : settle.apply(trial));
+            },
+            thread);
+  }
+
+  private double absorb(Cell cell, Trial trial) {
+    Study study = cell.study;
+    for (Sample sample : trial.samples()) {
+      cell.shape.cells.getOrDefault(sample.shapeClass(), cell).study.history.add(sample);
+      log.append(sample);
+    }
+    study.measured = trial.measured();
+    cell.fanOuts = Map.copyOf(study.history.steps());
+    runs += trial.samples().size();
+    spentMicros += trial.spentMicros();
+    return trial.spentMicros();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.hindsight.ledger.protocol;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's nodes as one caller reaches them. Thread-safe. */
+public final class MemberCalls {
+  private static final long SPARE_AGAIN_NANOS = 1_000_000_000;
+
+  private final Network network;
+  private final List<String> names;
+  private volatile List<String> preferred;
+  private volatile long sparedNanos = System.nanoTime() - SPARE_AGAIN_NANOS;
+
+  public MemberCalls(Network network, List<String> names) {
+    if (names.isEmpty() || Set.copyOf(names).size() != names.size()) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the ledger needs distinct members, not " + names);
+    }
+    this.network = network;
+    this.names = List.copyOf(names);
+    List<String> shuffled = new ArrayList<>(names);
+    Collections.shuffle(shuffled);
+    preferred = List.copyOf(shuffled);
+  }
+
+  public String self() {
+    return network.self();
+  }
+
+  public @Nullable ScheduledExecutorService sideLoop() {
+    return network.sideLoop();
+  }
+
+  public List<String> names() {
+    return names;
+  }
+
+  public List<String> others() {
+    return names.stream().filter(name -> !name.equals(self())).toList();
+  }
+
+  public int majority() {
+    return names.size() / 2 + 1;
+  }
+
+  /** All members, those most likely to answer first. */
+  public List<String> preferred() {
+    return preferred;
+  }
+
+  public void prefer(Collection<String> first) {
+    List<String> order = preferred;
+    if (!first.containsAll(order.subList(0, first.size()))) {
+      preferred =
+          order.stream().sorted(Comparator.comparing(name -> !first.contains(name))).toList();
+    }
+  }
+
+  /** Puts the leader last, once a second at most: if it is needed, one request finds that out. */
+  public void spare(String leader) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sparedNanos >= SPARE_AGAIN_NANOS) {
+      sparedNanos = nowNanos;
+      prefer(names.stream().filter(name -> !name.equals(leader)).toList());
+    }
+  }
+
+  public CompletableFuture<byte[]> call(String member, byte[] request, long timeoutMillis) {
+    return network.call(member, Service.LEDGER, request, timeoutMillis);
+  }
+
+  /** Gives null if the member does not answer. */
+  CompletableFuture<@Nullable MemberStatus> status(
+      String member, boolean fence, long timeoutMillis) {
+    return call(member, LedgerRequest.STATUS.begin().bool(fence).toBytes(), timeoutMillis)
+        .<@Nullable MemberStatus>handle(
+            (reply, failure) -> failure == null ? MemberStatus.decode(new Decoder(reply)) : null);
+  }
+
+  /** Asks at once and waits. Those that do not answer are left out. */
+  public List<MemberStatus> statuses(List<String> asked, boolean fence, long timeoutMillis) {
+    List<MemberStatus> answers = new ArrayList<>();
+    for (var pending : asked.stream().map(name -> status(name, fence, timeoutMillis)).toList()) {
+      MemberStatus status = Fiber.<@Nullable MemberStatus>await(pending);
+      if (status != null) {
+        answers.add(status);
+      }
+    }
+    return answers;
+  }
+}

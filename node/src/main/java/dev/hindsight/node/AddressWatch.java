@@ -1,0 +1,77 @@
+package dev.hindsight.node;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.wire.Address;
+import dev.hindsight.wire.NettyNetwork;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the ledger for the addresses of nodes that were added or moved after this one's start.
+ */
+final class AddressWatch implements AutoCloseable {
+  private static final long WAIT_MILLIS = 30_000;
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final NodeConfig self;
+  private final NettyNetwork network;
+  private final LedgerClient ledger;
+  private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  private AddressWatch(NodeConfig self, NettyNetwork network, LedgerClient ledger) {
+    this.self = self;
+    this.network = network;
+    this.ledger = ledger;
+  }
+
+  static AddressWatch start(NodeConfig self, NettyNetwork network, LedgerClient ledger) {
+    AddressWatch watch = new AddressWatch(self, network, ledger);
+    network.loops().execute(() -> watch.ask(-1));
+    return watch;
+  }
+
+  /** Fails once another machine has taken this node's name. */
+  CompletableFuture<@Nullable Void> displaced() {
+    return displaced;
+  }
+
+  private void ask(long knownEpoch) {
+    ledger
+        .layout(knownEpoch, WAIT_MILLIS)
+        .whenComplete(
+            (layout, failure) -> {
+              if (closed) {
+                return;
+              }
+              if (failure != null) {
+                network
+                    .loops()
+                    .schedule(() -> ask(knownEpoch), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                return;
+              }
+              if (layout.epoch() > knownEpoch) {
+                layout.addresses().forEach(this::learn);
+              }
+              ask(Math.max(knownEpoch, layout.epoch()));
+            });
+  }
+
+  private void learn(String node, String address) {
+    if (node.equals(self.name()) && !address.equals(self.address())) {
+      displaced.completeExceptionally(
+          new HindsightException(ErrorCode.CONFLICT, node + " has been replaced by " + address));
+    } else if (!self.peers().containsKey(node)) {
+      network.locate(node, Address.parse(address));
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

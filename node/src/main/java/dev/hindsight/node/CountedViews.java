@@ -1,0 +1,30 @@
+package dev.hindsight.node;
+
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+
+/** Counts how often queries open each shard. */
+final class CountedViews implements ShardViews {
+  private final ShardViews views;
+  private final Map<Integer, LongAdder> opens = new ConcurrentHashMap<>();
+
+  CountedViews(ShardViews views) {
+    this.views = views;
+  }
+
+  @Override
+  public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
+    opens.computeIfAbsent(shard, _ -> new LongAdder()).increment();
+    return views.open(shard, version, lastCommit);
+  }
+
+  Map<Integer, Long> counts() {
+    return opens.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sum()));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.hindsight.node;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.wire.Network;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A gateway's view of the cluster. Replica nodes come from the layout, since its configuration may
+ * be older than the last change.
+ */
+record KnownNodes(ClusterConfig config, String self, Network network, LedgerClient ledger)
+    implements Fleet {
+  private static final long TIMEOUT_MILLIS = 1000;
+
+  @Override
+  public CompletableFuture<List<Member>> ask() {
+    List<CompletableFuture<Member>> asked = new ArrayList<>();
+    roles()
+        .forEach(
+            (name, roles) ->
+                asked.add(
+                    NodeReport.ask(network, name, TIMEOUT_MILLIS)
+                        .thenApply(report -> member(name, roles, report))));
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
+  }
+
+  private Map<String, Set<Role>> roles() {
+    Map<String, Set<Role>> roles = new TreeMap<>();
+    add(roles, List.of(self), Role.GATEWAY);
+    for (Role role : List.of(Role.LEDGER, Role.RELAY, Role.PLANNER)) {
+      add(roles, config.namesWith(role), role);
+    }
+    Catalog catalog = ledger.latest();
+    if (catalog != null) {
+      catalog.layout().shards().stream()
+          .filter(shard -> !shard.retired())
+          .forEach(shard -> add(roles, shard.nodes(), Role.REPLICA));
+    }
+    return roles;
+  }
+
+  private static void add(Map<String, Set<Role>> roles, Iterable<String> nodes, Role role) {
+    nodes.forEach(node -> roles.computeIfAbsent(node, _ -> EnumSet.noneOf(Role.class)).add(role));
+  }
+
+  private static Member member(String name, Set<Role> roles, NodeReport report) {
+    return new Member(
+        name,
+        roles.stream().map(Role::toString).toList(),
+        report.state().isReady(),
+        roles.contains(Role.LEDGER)
+            && report.state().answers()
+            && !report.waitingFor().contains(Node.LEDGER_WAIT),
+        report.diskFreeBytes(),
+        report.diskBytes(),
+        report.certificateEndSecond());
+  }
+
+  @Override
+  public List<String> gateways() {
+    return config.gateways().stream().map(URI::toString).toList();
+  }
+}

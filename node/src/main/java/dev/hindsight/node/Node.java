@@ -1,0 +1,345 @@
+package dev.hindsight.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.hindsight.copy.CopySettings;
+import dev.hindsight.copy.ExtractService;
+import dev.hindsight.copy.placement.PlacementLoop;
+import dev.hindsight.gateway.Gateway;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.learning.log.PlannerServer;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.ledger.relay.Relay;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.NodeConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.node.deploy.Authority;
+import dev.hindsight.node.deploy.Host;
+import dev.hindsight.operators.fragment.FragmentService;
+import dev.hindsight.query.prune.KeyFilterService;
+import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.replica.ShardStatus;
+import dev.hindsight.wire.Address;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.NettyNetwork;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process: the roles that the configuration gives it, on one network and in one folder. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** A replica's data lies outside its heap, and needs the room that garbage would take. */
+  private static final long REPLICA_HEAP_BYTES = 192 << 20;
+
+  /** Of a machine's memory, for the serving copies on it. A gateway's heap takes up to 30%. */
+  private static final double COPY_SHARE = 0.55;
+
+  /** The same beside a replica, whose segments take half as much as the heap, and more to merge. */
+  private static final double COPY_SHARE_BESIDE_REPLICA = 0.4;
+
+  /** The same in a local cluster, where one machine holds every other node too. */
+  private static final double LOCAL_COPY_SHARE = 0.25;
+
+  private static final String AUDIT_FILE = "audit.jsonl";
+  private static final String STAGE_FOLDER = "rehearsal";
+
+  static final String LEDGER_WAIT = "ledger: ";
+
+  /** Where a node runs. */
+  enum Venue {
+    OWN_MACHINE,
+    LOCAL,
+    STAGE
+  }
+
+  private final ClusterConfig config;
+  private final NodeConfig self;
+  private final Secrets secrets;
+  private final @Nullable String listenHost;
+  private final long bornNanos = System.nanoTime();
+  private final long life = ThreadLocalRandom.current().nextLong();
+
+  /** What has been started, the latest first. */
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+
+  /** For each role, what it is waiting for, or nothing once it is ready. */
+  private final List<Supplier<Stream<String>>> waits = new ArrayList<>();
+
+  private Supplier<List<ShardStatus>> shards = List::of;
+  private Supplier<Map<Integer, Long>> reads = Map::of;
+  private @Nullable Gateway gateway;
+
+  public Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
+    this.config = ClusterConfig.read(configFile);
+    this.self = config.node(name);
+    this.secrets = Secrets.of(name, configFile);
+    this.listenHost = listenHost;
+  }
+
+  /** The entry of a local cluster's processes: configuration, name, folder and loops. */
+  public static void main(String[] arguments) {
+    try {
+      new Node(Path.of(arguments[0]), arguments[1], null)
+          .run(Path.of(arguments[2]), Integer.parseInt(arguments[3]), true);
+    } catch (IOException | RuntimeException failure) {
+      System.exit(Usage.report(failure));
+    }
+  }
+
+  /**
+   * Runs a node until the process is told to end.
+   *
+   * @param loops 0 for the configuration's number, or else one a core
+   * @param managed whether the folder is this node's by its place, whatever was put in it
+   */
+  public void run(Path data, int loops, boolean managed) throws IOException {
+    keep(LogPipe.install());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+    HeapTarget.follow(
+        self.roles().equals(List.of(Role.REPLICA)) ? REPLICA_HEAP_BYTES : Long.MAX_VALUE);
+    Fiber.await(start(data, loops, managed ? Venue.LOCAL : Venue.OWN_MACHINE));
+  }
+
+  /** The result fails if the node must not go on. */
+  CompletableFuture<?> start(Path data, int loops, Venue venue) throws IOException {
+    DataFolder folder =
+        keep(DataFolder.claim(data, config.id(), self.name(), venue == Venue.LOCAL));
+    NettyNetwork network =
+        keep(secrets.connect(config, self.name(), loops > 0 ? loops : defaultLoops()));
+    self.peers().forEach((peer, address) -> network.locate(peer, Address.parse(address)));
+    Address own = Address.parse(self.address());
+    network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
+    LedgerClient ledger =
+        keep(RemoteLedger.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
+    if (self.has(Role.LEDGER)) {
+      startLedger(folder.of(Role.LEDGER), network);
+    }
+    if (self.has(Role.RELAY)) {
+      Relay.start(network, config.namesWith(Role.LEDGER), config.relayTree());
+    }
+    if (self.has(Role.PLANNER)) {
+      startPlanner(folder.of(Role.PLANNER), network, ledger);
+    }
+    if (self.has(Role.REPLICA)) {
+      startReplica(folder.of(Role.REPLICA), network, ledger);
+    }
+    if (self.has(Role.GATEWAY)) {
+      Gateway started =
+          startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
+      if (venue != Venue.STAGE) {
+        Warming warming =
+            keep(
+                Warming.start(
+                    started, ledger, data.resolve(STAGE_FOLDER), venue == Venue.OWN_MACHINE));
+        waits.add(() -> warming.holdsBack() ? Stream.of("gateway: warming up") : Stream.empty());
+      }
+    }
+    Optional<Instant> certificatesEnd =
+        config.tls() ? Optional.of(Authority.firstEnd(secrets)) : Optional.empty();
+    network.serve(
+        Service.NODE,
+        new NodeControl(
+            () -> report(data.toFile(), certificatesEnd),
+            event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event))));
+    LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
+    return keep(AddressWatch.start(self, network, ledger)).displaced();
+  }
+
+  private int defaultLoops() {
+    return config
+        .settings()
+        .loops()
+        .getOrDefault(
+            Collections.min(self.roles()),
+            Math.min(16, Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** A machine's own name often means loopback to it, so such a node listens on every address. */
+  private Address.Tcp local(Address.Tcp known) {
+    boolean named =
+        config.tls() && !Host.isNumeric(known.host()) && !known.host().equals("localhost");
+    return new Address.Tcp(
+        listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
+  }
+
+  private void startLedger(Path folder, Network network) {
+    LedgerServer member =
+        keep(
+            LedgerServer.start(
+                folder,
+                config.namesWith(Role.LEDGER),
+                network,
+                config.firstLayout(),
+                ReplicaServer.witnesses(network)));
+    waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
+  }
+
+  private void startPlanner(Path folder, Network network, LedgerClient ledger) {
+    PlannerServer planner =
+        keep(PlannerServer.start(folder, config.namesWith(Role.PLANNER), network));
+    keep(
+        new PlacementLoop(
+            network,
+            ledger,
+            config.namesWith(Role.PLANNER),
+            config.namesWith(Role.GATEWAY),
+            config.nodesWith(Role.GATEWAY).stream()
+                .collect(
+                    Collectors.toMap(NodeConfig::name, node -> Objects.toString(node.zone(), ""))),
+            PlacementLoop.USUAL_ROUND));
+    waits.add(() -> planner.ready().isDone() ? Stream.empty() : Stream.of("planner: replaying"));
+  }
+
+  private void startReplica(Path folder, NettyNetwork network, LedgerClient ledger) {
+    ReplicaServer replica = keep(ReplicaServer.start(folder, network, ledger));
+
+    CountedViews counted = new CountedViews(replica);
+    FragmentService.start(network, counted);
+    reads = counted::counts;
+    KeyFilterService.start(network, replica);
+    keep(ExtractService.start(network, replica, folder.resolve("extracts")));
+    shards = replica::status;
+    waits.add(
+        () ->
+            replica.ready()
+                ? Stream.empty()
+                : Stream.of(
+                    "replica: "
+                        + replica.status().stream()
+                            .filter(shard -> !shard.isServing())
+                            .map(ShardStatus::state)
+                            .findFirst()
+                            .orElse("waiting for the ledger")));
+  }
+
+  private Gateway startGateway(
+      Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger) throws IOException {
+    Address.Tcp http = local(self.httpAddress());
+    GatewaySettings settings =
+        new GatewaySettings(
+            http.host(),
+            http.port(),
+            folder,
+            auditFile,
+            config.graphBase(),
+            config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
+            config.tls() ? secrets::https : null,
+            config.settings().policy(),
+            new CopySettings(
+                Objects.requireNonNullElseGet(config.settings().copyMemory(), this::spareBytes),
+                Set.copyOf(config.settings().noCopy())));
+    gateway =
+        keep(
+            Gateway.start(
+                settings,
+                network,
+                ledger,
+                config.namesWith(Role.PLANNER),
+                config.namesWith(Role.GATEWAY),
+                new KnownNodes(config, self.name(), network, ledger)));
+    parts.push(gateway::drain);
+    // A store that is down does not make a gateway unready here: its own nodes say so.
+    waits.add(
+        () ->
+            ledger.latest() != null
+                ? Stream.empty()
+                : Stream.of("gateway: waiting for the ledger"));
+    fetchFirstCatalog(network, ledger);
+    return gateway;
+  }
+
+  /** This gateway's part of what its machine can spare for serving copies. */
+  private long spareBytes() {
+    long total =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long here =
+        config.nodesWith(Role.GATEWAY).stream()
+            .filter(node -> node.httpAddress().host().equals(self.httpAddress().host()))
+            .count();
+    double share =
+        !config.tls()
+            ? LOCAL_COPY_SHARE
+            : self.has(Role.REPLICA) ? COPY_SHARE_BESIDE_REPLICA : COPY_SHARE;
+    return (long) (total * share / here);
+  }
+
+  private static void fetchFirstCatalog(NettyNetwork network, LedgerClient ledger) {
+    ledger
+        .snapshot()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                network
+                    .loops()
+                    .schedule(() -> fetchFirstCatalog(network, ledger), 100, TimeUnit.MILLISECONDS);
+              }
+            });
+  }
+
+  /** What keeps it from being ready, or nothing. */
+  String awaited() {
+    return waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
+  }
+
+  private NodeReport report(File disk, Optional<Instant> certificatesEnd) {
+    Optional<Instant> httpsEnd = Optional.ofNullable(gateway).flatMap(Gateway::certificateEnd);
+    String waiting = awaited();
+    return new NodeReport(
+        waiting.isEmpty() ? NodeState.READY : NodeState.STARTING,
+        waiting,
+        life,
+        shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList(),
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        reads.get(),
+        System.nanoTime() - bornNanos,
+        disk.getUsableSpace(),
+        disk.getTotalSpace(),
+        Stream.concat(certificatesEnd.stream(), httpsEnd.stream())
+            .mapToLong(Instant::getEpochSecond)
+            .min()
+            .orElse(0));
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  void stop() {
+    for (AutoCloseable part : parts) {
+      try {
+        part.close();
+      } catch (Exception failure) {
+        LOG.warn("Could not stop {} cleanly", part.getClass().getSimpleName(), failure);
+      }
+    }
+  }
+}

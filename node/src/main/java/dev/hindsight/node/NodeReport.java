@@ -1,0 +1,80 @@
+package dev.hindsight.node;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * A node's answer on {@link Service#NODE}.
+ *
+ * @param waitingFor why it is not ready, or the empty string
+ * @param life random, and new at each start
+ * @param readyShards the shards of which its copy has caught up
+ * @param reads how often queries have opened each shard in this life
+ * @param ageNanos how long this life has been; 0 from a node of the first release
+ * @param certificateEndSecond since 1970, for the one that ends first; 0 if it has none
+ */
+public record NodeReport(
+    NodeState state,
+    String waitingFor,
+    long life,
+    List<Integer> readyShards,
+    long cpuNanos,
+    Map<Integer, Long> reads,
+    long ageNanos,
+    long diskFreeBytes,
+    long diskBytes,
+    long certificateEndSecond) {
+  public static final NodeReport UNREACHABLE =
+      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0);
+
+  byte[] encode() {
+    return new Encoder()
+        .string(state.name())
+        .string(waitingFor)
+        .fixed(life)
+        .list(readyShards, (out, shard) -> out.number(shard))
+        .number(cpuNanos)
+        .list(reads.entrySet(), (out, entry) -> out.number(entry.getKey()).number(entry.getValue()))
+        .number(ageNanos)
+        .number(diskFreeBytes)
+        .number(diskBytes)
+        .number(certificateEndSecond)
+        .toBytes();
+  }
+
+  /** Asks a node. It does not fail. */
+  public static CompletableFuture<NodeReport> ask(
+      Network network, String node, long timeoutMillis) {
+    return network
+        .call(node, Service.NODE, NodeControl.Request.REPORT.encode(), timeoutMillis)
+        .thenApply(NodeReport::decode)
+        .exceptionally(_ -> UNREACHABLE);
+  }
+
+  private static NodeReport decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    return new NodeReport(
+        NodeState.valueOf(in.string()),
+        in.string(),
+        in.fixed(),
+        in.list(Decoder::natural),
+        in.number(),
+        in.list(_ -> Map.entry(in.natural(), in.number())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        laterField(in),
+        laterField(in),
+        laterField(in),
+        laterField(in));
+  }
+
+  /** An older node sends fewer. */
+  private static long laterField(Decoder in) {
+    return in.hasMore() ? in.number() : 0;
+  }
+}

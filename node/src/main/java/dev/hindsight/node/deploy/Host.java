@@ -1,0 +1,57 @@
+package dev.hindsight.node.deploy;
+
+import dev.hindsight.node.config.Usage;
+import io.netty.util.NetUtil;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a hosts file, {@code HOST[:PORT] [ZONE]}. Each line becomes a node. */
+public record Host(String host, int port, String zone) {
+  private static final java.util.regex.Pattern ADDRESS =
+      java.util.regex.Pattern.compile(
+          "([A-Za-z0-9][A-Za-z0-9._-]*|\\[[0-9A-Fa-f:.]+\\])(?::([0-9]{1,5}))?");
+
+  /** A host with no zone is its own zone. One that is listed again with no port gets the next. */
+  public static List<Host> parse(String text, int firstPort) {
+    List<Host> hosts = new ArrayList<>();
+    int number = 0;
+    for (String line : text.lines().toList()) {
+      number++;
+      String[] fields = line.replaceFirst("#.*", "").strip().split("[\\s,]+");
+      if (fields.length == 1 && fields[0].isEmpty()) {
+        continue;
+      }
+      String problem = "line " + number + " of the hosts file ";
+      Usage.require(
+          (fields.length == 1 || fields.length == 2) && ADDRESS.matcher(fields[0]).matches(),
+          problem + "is not HOST[:PORT] [ZONE]");
+      Host host = of(fields[0], fields.length == 2 ? fields[1] : null, firstPort, hosts);
+      Usage.require(
+          hosts.stream().noneMatch(other -> other.address().equals(host.address())),
+          problem + "repeats " + host.address());
+      hosts.add(host);
+    }
+    Usage.require(!hosts.isEmpty(), "the hosts file names no host");
+    return hosts;
+  }
+
+  public static Host of(String address, @Nullable String zone, int firstPort, List<Host> earlier) {
+    java.util.regex.Matcher parts = ADDRESS.matcher(address);
+    Usage.require(parts.matches(), "'" + address + "' is not HOST[:PORT]");
+    String host = parts.group(1);
+    int port =
+        parts.group(2) != null
+            ? Integer.parseInt(parts.group(2))
+            : firstPort + (int) earlier.stream().filter(other -> other.host.equals(host)).count();
+    return new Host(host, Usage.port(port), zone == null ? host : zone);
+  }
+
+  public String address() {
+    return host + ":" + port;
+  }
+
+  public static boolean isNumeric(String host) {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.core.Decoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The members of a conjunction, and the orders in which they may run. A set of members is a mask,
+ * and so is a set of variables, each by its place in {@link #slots}.
+ */
+final class ConjunctionMembers {
+  private static final double UNKNOWN_FAN_OUT = 8;
+
+  final int count;
+  final long all;
+  final Operator[] operators;
+
+  private final Plan.Conjunction plan;
+  private final int[] slots;
+  private final long given;
+  private final long kept;
+  private final long[] mentions;
+  private final long[] binds;
+  private final long[] needs;
+  private final long[] after;
+
+  ConjunctionMembers(Plan.Conjunction plan) {
+    this.plan = plan;
+    List<Plan.Member> members = plan.members();
+    count = members.size();
+    slots =
+        members.stream()
+            .flatMapToInt(it -> IntStream.of(it.mentions()))
+            .sorted()
+            .distinct()
+            .toArray();
+    if (count == 0
+        || count > Plan.Conjunction.MAX_MEMBERS
+        || slots.length > Plan.Conjunction.MAX_VARIABLES) {
+      throw Decoder.malformed("the size of a conjunction");
+    }
+    all = (1L << count) - 1;
+    operators = Operators.compileInTurn(members.stream().map(Plan.Member::plan).toList());
+    given = mask(plan.given());
+    kept = mask(plan.kept());
+    mentions = members.stream().mapToLong(it -> mask(it.mentions())).toArray();
+    binds = members.stream().mapToLong(it -> mask(it.binds())).toArray();
+    needs = members.stream().mapToLong(it -> mask(it.needs())).toArray();
+    after = members.stream().mapToLong(Plan.Member::after).toArray();
+  }
+
+  private Plan.Member get(int member) {
+    return plan.members().get(member);
+  }
+
+  long mentions(int member) {
+    return mentions[member];
+  }
+
+  /** The variables that every row binds once some members have run. */
+  long bound(long placed) {
+    return given | union(binds, placed);
+  }
+
+  /** The variables that some rows of a batch bind. */
+  long present(Batch batch) {
+    long present = 0;
+    for (int variable = 0; variable < slots.length; variable++) {
+      present |= batch.column(slots[variable]) == null ? 0 : 1L << variable;
+    }
+    return present;
+  }
+
+  /** The members that may run next. */
+  long ready(long placed) {
+    long ready = 0;
+    for (long rest = all & ~placed; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      ready |= isReady(member, placed) ? 1L << member : 0;
+    }
+    return ready;
+  }
+
+  boolean isReady(int member, long placed) {
+    return (after[member] & ~placed) == 0
+        && (needs[member] == 0 || (needs[member] & ~bound(placed)) == 0);
+  }
+
+  /** Whether no other member gains anything from this one's running next, but fewer rows. */
+  boolean isLeaf(int member, long placed) {
+    long others = all & ~placed & ~(1L << member);
+    return (fresh(member, placed) & union(mentions, others)) == 0
+        && (union(after, others) >>> member & 1) == 0;
+  }
+
+  /** The variables of a member that are not yet certain. */
+  long fresh(int member, long placed) {
+    return mentions[member] & ~bound(placed);
+  }
+
+  /** Whether one match for each row is enough, if the member runs next. */
+  boolean needsOneMatch(int member, long placed) {
+    return plan.distinct() && (fresh(member, placed) & live(placed | 1L << member)) == 0;
+  }
+
+  /** The slots that nothing reads after the member, if it runs next. */
+  int[] dead(int member, long placed) {
+    long dead = mentions[member] & ~live(placed | 1L << member);
+    int[] own = new int[Long.bitCount(dead)];
+    for (int i = 0; i < own.length; i++, dead &= dead - 1) {
+      own[i] = slots[Long.numberOfTrailingZeros(dead)];
+    }
+    return own;
+  }
+
+  /** The member's counter, unless it now asks something else than in the planned order. */
+  int counter(int member, long placed) {
+    return isAsPlanned(member, placed) ? get(member).item() : Plan.Stage.UNCOUNTED;
+  }
+
+  /** The member's fan-out if it runs next, for want of a sample. */
+  double guess(int member, long placed) {
+    double planned = get(member).fanOut();
+    if (isAsPlanned(member, placed)) {
+      return planned;
+    }
+    return fresh(member, placed) == 0 ? Math.min(planned, 1) : Math.max(planned, UNKNOWN_FAN_OUT);
+  }
+
+  private boolean isAsPlanned(int member, long placed) {
+    return fresh(member, placed) == fresh(member, (1L << member) - 1);
+  }
+
+  private long live(long placed) {
+    return kept | union(mentions, all & ~placed);
+  }
+
+  private long mask(int[] some) {
+    long mask = 0;
+    for (int slot : some) {
+      int variable = Arrays.binarySearch(slots, slot);
+      mask |= variable < 0 ? 0 : 1L << variable;
+    }
+    return mask;
+  }
+
+  private static long union(long[] byMember, long members) {
+    long union = 0;
+    for (long rest = members; rest != 0; rest &= rest - 1) {
+      union |= byMember[Long.numberOfTrailingZeros(rest)];
+    }
+    return union;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.hindsight.operators;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins patterns in the local shard, and changes their order during the run.
+ *
+ * <p>The index knows how long a list is before it is read. So the planned order runs at no extra
+ * cost until a pattern is about to give more rows than expected. Only then does a {@link Lookahead}
+ * weigh other orders, at a cost that is small beside that of going on. The rows in hand may take
+ * another way, or, while no row has left, the whole join may start again from another pattern.
+ */
+final class ConjunctionOperator implements Operator {
+  /** A pattern may give this many times the rows that a sample promised. */
+  private static final int SURPRISE = 2;
+
+  private static final int MAX_RESTARTS = 6;
+
+  private final ConjunctionMembers members;
+  private final Leg planned;
+  private final LookaheadThreshold patience;
+
+  ConjunctionOperator(Plan.Conjunction plan) {
+    members = new ConjunctionMembers(plan);
+    planned =
+        Leg.of(members, IntStream.range(0, members.count).toArray(), new double[members.count]);
+    patience = new LookaheadThreshold(members.count, plan.blindRows());
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    return new Journey((ShardRun) run, input, sink).complete();
+  }
+
+  /** One input batch on its way through all members. */
+  private final class Journey {
+    private final ShardRun run;
+    private final Batch input;
+    private final Sink sink;
+    private final long readsBefore;
+    private @Nullable Lookahead lookahead;
+    private @Nullable Leg restart;
+    private int restartsLeft = MAX_RESTARTS;
+    private int firstMember;
+
+    Journey(ShardRun run, Batch input, Sink sink) {
+      this.run = run;
+      this.input = input;
+      this.sink = sink;
+      readsBefore = run.probes() + run.entries();
+    }
+
+    boolean complete() {
+      boolean wanted = true;
+      for (Leg first = planned; first != null; first = restart) {
+        restart = null;
+        firstMember = first.member();
+        wanted = follow(first, input);
+      }
+      return wanted;
+    }
+
+    /** Returns false if the sink wants no more, or the join is to start again. */
+    private boolean follow(@Nullable Leg leg, Batch rows) {
+      if (leg == null) {
+        restartsLeft = 0;
+        return sink.accept(rows);
+      }
+      return new Visit(leg, rows, 0).complete();
+    }
+
+    /** One batch at one member. */
+    private final class Visit implements Sink, MatchOperator.Watch {
+      private final Batch rows;
+      private Leg leg;
+      private long allowance;
+
+      /** The way for the rows that this member has left undone. */
+      private @Nullable Leg detour;
+
+      Visit(Leg leg, Batch rows, long leastAllowance) {
+        this.leg = leg;
+        this.rows = rows;
+        allowance = Math.max(leastAllowance, allowed(leg, rows.size()));
+      }
+
+      boolean complete() {
+        run.count(leg.counter(), rows.size(), 0);
+        Operator operator = members.operators[leg.member()];
+        if (!(operator instanceof MatchOperator pattern)) {
+          return operator.run(run, rows, output -> accept(output.without(leg.dead())));
+        }
+        int done = pattern.join(run, rows, leg.needsOneMatch(), leg.dead(), allowance, this, this);
+        if (done == MatchOperator.STOPPED || restart != null) {
+          return false;
+        }
+        if (detour == null) {
+          return true;
+        }
+        int left = rows.size() - done;
+        run.count(leg.counter(), -left, 0);
+        Batch rest =
+            done == 0 ? rows : rows.select(IntStream.range(done, rows.size()).toArray(), left);
+        // The allowance grows with each detour, so two orders cannot hand rows back for ever.
+        return new Visit(detour, rest, 2 * allowance + 1).complete();
+      }
+
+      @Override
+      public boolean accept(Batch output) {
+        run.count(leg.counter(), 0, output.size());
+        run.passed(output.size());
+        return restart == null && follow(leg.next(), output);
+      }
+
+      @Override
+      public long exceeded(int row, long ofRow, long inAll) {
+        boolean mayRestart = restartsLeft > 0 && leg.placed() != 0;
+        if (leg.next() == null && !mayRestart) {
+          return Long.MAX_VALUE;
+        }
+        if (lookahead == null) {
+          lookahead = new Lookahead(members, run, input, readsBefore);
+        }
+        Lookahead.Advice advice =
+            lookahead.advise(
+                new Lookahead.Halt(leg, rows, row, ofRow, inAll, firstMember, mayRestart));
+        patience.looked(leg.member(), inAll, advice.saving());
+        Leg best = advice.leg();
+        if (best.placed() != leg.placed()) {
+          restart = best;
+          restartsLeft--;
+          return -1;
+        }
+        if (best.member() != leg.member()) {
+          detour = best;
+          return -1;
+        }
+        leg = best;
+        allowance = Math.max(SURPRISE * inAll, inAll - ofRow + allowed(best, rows.size() - row));
+        return allowance;
+      }
+    }
+  }
+
+  private long allowed(Leg leg, int rows) {
+    return patience.rows(leg.member()) + (long) Math.min(SURPRISE * leg.fanOut() * rows, 0x1p50);
+  }
+}

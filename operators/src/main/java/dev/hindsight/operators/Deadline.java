@@ -1,0 +1,38 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.concurrent.TimeUnit;
+
+/** When a run must stop. Any thread may cancel it. */
+public final class Deadline {
+  private final long endNanos;
+  private volatile boolean cancelled;
+
+  private Deadline(long endNanos) {
+    this.endNanos = endNanos;
+  }
+
+  public static Deadline afterMillis(long millis) {
+    return new Deadline(
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, 1L << 40)));
+  }
+
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public long remainingMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
+  }
+
+  /** Throws {@code CANCELLED} or {@code DEADLINE} if the run must stop. */
+  public void check() {
+    if (cancelled) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the query was cancelled");
+    }
+    if (System.nanoTime() - endNanos > 0) {
+      throw new HindsightException(ErrorCode.DEADLINE, "the query ran past its deadline");
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.functions.Accumulator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** GROUP BY and aggregates, by hashing. */
+final class GroupOperator implements Operator {
+  private final Operator source;
+  private final int[] keys;
+  private final List<Aggregate> aggregates;
+  private final List<Supplier<Accumulator>> factories;
+  private final boolean spills;
+
+  GroupOperator(Plan.Group group, boolean maySpill) {
+    source = Operators.compile(group.input());
+    keys = group.keys();
+    aggregates = group.aggregates();
+    factories = aggregates.stream().map(Accumulator::compile).toList();
+    // One group of plain aggregates holds no ids.
+    spills = maySpill && (keys.length > 0 || aggregates.stream().anyMatch(Aggregate::distinct));
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    try (Groups groups = new Groups(run)) {
+      if (spills) {
+        run.holding(groups, () -> source.run(run, input, groups));
+      } else {
+        source.run(run, input, groups);
+      }
+      return groups.pushTo(sink, input.columns().length);
+    }
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    source.prefetch(run, input);
+  }
+
+  private final class Groups implements Sink, IdHolder, AutoCloseable {
+    private final Run run;
+    private final Accumulator[] accumulators = new Accumulator[factories.size()];
+    private TupleSet groups = new TupleSet(keys.length);
+    private long reservedBytes;
+    private @Nullable SpilledGroups spilled;
+
+    Groups(Run run) {
+      this.run = run;
+      Arrays.setAll(accumulators, i -> factories.get(i).get());
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      int[][] keyColumns = batch.columns(keys);
+      for (int row = 0; row < batch.size(); row++) {
+        int group = groups.add(keyColumns, row);
+        for (Accumulator accumulator : accumulators) {
+          accumulator.add(run, batch.columns(), row, group);
+        }
+        run.spend(2);
+      }
+      long bytes = JoinTable.bytes(keys.length, groups.size());
+      for (Accumulator accumulator : accumulators) {
+        bytes += accumulator.bytesUsed();
+      }
+      run.reserve(bytes - reservedBytes);
+      reservedBytes = bytes;
+      if (spills && run.shouldSpill(bytes)) {
+        giveUpIds();
+      }
+      return true;
+    }
+
+    @Override
+    public void giveUpIds() {
+      if (groups.size() > 0) {
+        spilled = spilled == null ? new SpilledGroups(run, keys, aggregates) : spilled;
+        spilled.add(groups, accumulators);
+        groups = new TupleSet(keys.length);
+        Arrays.setAll(accumulators, i -> factories.get(i).get());
+        run.release(reservedBytes);
+        reservedBytes = 0;
+      }
+    }
+
+    boolean pushTo(Sink sink, int width) {
+      SpilledGroups onDisk = spilled;
+      if (onDisk != null) {
+        giveUpIds();
+        return onDisk.pushTo(new TermRows(run, width, sink));
+      }
+      // With no keys there is one group, even of nothing.
+      int count = keys.length == 0 ? 1 : groups.size();
+      boolean wanted = true;
+      for (int first = 0; wanted && first < count; first += run.batchRows()) {
+        int size = Math.min(run.batchRows(), count - first);
+        int[][] columns = new int[width][];
+        for (int i = 0; i < keys.length; i++) {
+          columns[keys[i]] = Arrays.copyOfRange(groups.column(i), first, first + size);
+        }
+        for (int i = 0; i < accumulators.length; i++) {
+          int[] results = new int[size];
+          for (int row = 0; row < size; row++) {
+            results[row] = accumulators[i].result(run, first + row);
+          }
+          columns[aggregates.get(i).slot()] = results;
+        }
+        wanted = sink.accept(new Batch(columns, size));
+      }
+      return wanted;
+    }
+
+    @Override
+    public void close() {
+      run.release(reservedBytes);
+      if (spilled != null) {
+        spilled.close();
+      }
+    }
+  }
+}

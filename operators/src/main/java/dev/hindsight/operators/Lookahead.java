@@ -1,0 +1,288 @@
+package dev.hindsight.operators;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the cheapest way to finish a conjunction, as a shortest path through the sets of its
+ * members. It grows orders from the rows in hand and from every other start at once, and always
+ * extends the cheapest. So {@link Scouts} never go where it already costs more than the best way.
+ */
+final class Lookahead {
+  private static final int LEAST_SCOUTS = 4;
+  private static final int MOST_SCOUTS = 256;
+  private static final int LEAST_EXTENSIONS = 64;
+  private static final int MOST_EXTENSIONS = 4_096;
+
+  // How much cheaper a way must look than going on, since samples err and changes waste some work.
+  private static final double DETOUR_MARGIN = 1.15;
+  private static final double RESTART_MARGIN = 1.3;
+
+  /** A member that nothing waits for runs at once if its fan-out is below this. */
+  private static final double REDUCING = 0.8;
+
+  /** Up to this fan-out it runs where the rows are fewest, and past it last. */
+  private static final double NEUTRAL = 1.25;
+
+  /**
+   * A pattern that has stopped before reading a row's matches.
+   *
+   * @param ofRow about how many those are
+   * @param inAll the same with those of the batch's earlier rows
+   * @param firstMember where the order that led here began
+   */
+  record Halt(
+      Leg leg, Batch rows, int row, long ofRow, long inAll, int firstMember, boolean mayRestart) {}
+
+  /** An order, and about how many look-ups it saves. */
+  record Advice(Leg leg, double saving) {}
+
+  /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
+  private record Way(Prospect end, int first, double price) {
+    boolean restarts() {
+      return first >= 0;
+    }
+  }
+
+  /** A long list that an order has met, and that scouts from the same start may well miss. */
+  private record Hub(int first, int member, long fresh, long matches) {}
+
+  private final ConjunctionMembers members;
+  private final ShardRun run;
+  private final Batch input;
+
+  private final long readsBefore;
+
+  /**
+   * The reads so far. A new start must promise to save twice as many, so that errors cannot add up.
+   */
+  private long sunk;
+
+  private final List<Hub> hubs = new ArrayList<>();
+
+  private final PriorityQueue<Way> open =
+      new PriorityQueue<>(Comparator.comparingDouble(Way::price));
+
+  Lookahead(ConjunctionMembers members, ShardRun run, Batch input, long readsBefore) {
+    this.readsBefore = readsBefore;
+    this.members = members;
+    this.run = run;
+    this.input = input;
+  }
+
+  /** The best order for the rows from the halt on, or for the whole input. */
+  Advice advise(Halt halt) {
+    long pending = halt.inAll + (halt.rows.size() - halt.row);
+    int scouts = scoutsFor((double) pending);
+    sunk = run.probes() + run.entries() - readsBefore;
+    int member = halt.leg.member();
+    hubs.add(
+        new Hub(halt.firstMember, member, members.fresh(member, halt.leg.placed()), halt.inAll));
+    Prospect here = begin(halt, scouts);
+    Way way = search(halt, pending);
+    // A step that is short may lead to much more, which deserves a closer look.
+    if (way != null && scoutsFor(way.price) >= 3 * scouts) {
+      here = begin(halt, scoutsFor(way.price));
+      way = search(halt, (long) way.price);
+    }
+    if (way == null) {
+      return new Advice(halt.leg, 0);
+    }
+    // The order under way is followed only until it has clearly lost.
+    double bar = DETOUR_MARGIN * way.price;
+    Prospect onward = here;
+    for (Leg leg = halt.leg;
+        leg != null && onward.least() <= bar + LookaheadThreshold.WORTHWHILE_SAVING;
+        leg = leg.next()) {
+      onward = onward.then(leg.member());
+    }
+    if (onward.least() <= bar) {
+      return new Advice(legs(onward), 0);
+    }
+
+    return new Advice(legs(way.end), onward.least() - way.end.cost);
+  }
+
+  private static int scoutsFor(double cost) {
+    return Math.clamp((long) Math.sqrt(cost) / 2, LEAST_SCOUTS, MOST_SCOUTS);
+  }
+
+  /** The cheapest whole order, or null if there are more than the stake is worth. */
+  private @Nullable Way search(Halt halt, long stake) {
+    Set<Long> settled = new HashSet<>();
+    // A new start that leads to the rows in hand is no better for having missed their hubs.
+    if (halt.leg.placed() != 0) {
+      settled.add(~halt.leg.placed());
+    }
+    long present = members.present(input);
+    while (settled.size() < Math.clamp(stake, LEAST_EXTENSIONS, MOST_EXTENSIONS)) {
+      Way way = open.remove();
+      if (way.end.placed == members.all) {
+        return way;
+      }
+      if (settled.add(way.restarts() ? ~way.end.placed : way.end.placed)) {
+        run.spend(members.count);
+        for (Prospect longer : extensions(way.end, present)) {
+          offer(longer, way.first);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Offers the first step of every way, and returns the rows in hand. */
+  private Prospect begin(Halt halt, int count) {
+    open.clear();
+    Scouts scouts = new Scouts(run, count);
+    Leg leg = halt.leg;
+    // A row that brings most of the matches must not be missed, nor be taken for the usual one.
+    int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;
+    Prospect here = sample(scouts, count, leg.placed(), halt.rows, halt.row, onHub);
+    long nexts =
+        leg.placed() == 0
+            ? members.ready(0)
+            : sensible(leg.placed(), members.present(halt.rows), !halt.mayRestart);
+    for (; nexts != 0; nexts &= nexts - 1) {
+      offer(here.then(Long.numberOfTrailingZeros(nexts)), -1);
+    }
+    if (halt.mayRestart) {
+      Prospect start = sample(scouts, count, 0, input, 0, 0);
+      for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
+        int member = Long.numberOfTrailingZeros(firsts);
+        // Scouts see nothing past a member that is no pattern, so only experience speaks for that.
+        if (members.operators[member] instanceof MatchOperator
+            || hubs.stream().anyMatch(hub -> hub.first == member)) {
+          offer(start.then(member), member);
+        }
+      }
+    }
+    return here;
+  }
+
+  /** Sends some scouts to the row {@code from}, and spreads the others over the rest. */
+  private Prospect sample(Scouts scouts, int count, long placed, Batch rows, int from, int onHub) {
+    int onFirst = rows.size() - from == 1 ? count : onHub;
+    int first = onFirst == 0 ? from : from + 1;
+    double stride = (double) (rows.size() - first) / Math.max(1, count - onFirst);
+    int[] picked = new int[count];
+    double[] weights = new double[count];
+    Arrays.setAll(
+        picked, at -> at < onFirst ? from : first + (int) ((at - onFirst + 0.5) * stride));
+    Arrays.setAll(weights, at -> at < onFirst ? 1.0 / onFirst : stride);
+    return new Prospect(members, scouts, placed, rows.select(picked, count), weights);
+  }
+
+  private void offer(Prospect sampled, int first) {
+    Prospect end = sampled;
+    for (int i = 0; first >= 0 && i < hubs.size(); i++) {
+      Hub hub = hubs.get(i);
+      if (hub.first == first
+          && hub.member == end.member
+          && hub.fresh == members.fresh(end.member, end.placed & ~(1L << end.member))) {
+        end = end.givingAtLeast((double) hub.matches);
+      }
+    }
+    open.add(
+        new Way(end, first, first >= 0 ? RESTART_MARGIN * end.least() + 2 * sunk : end.least()));
+  }
+
+  /** Leaves have their obvious places, so only the other members make orders branch. */
+  private List<Prospect> extensions(Prospect end, long present) {
+    long branching = 0;
+    Prospect leaf = null;
+    for (long rest = sensible(end.placed, present, true); rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      if (members.isLeaf(member, end.placed)) {
+        Prospect longer = end.then(member);
+        leaf = leaf == null || urgency(longer) > urgency(leaf) ? longer : leaf;
+      } else {
+        branching |= 1L << member;
+      }
+    }
+    if (leaf != null && (branching == 0 || urgency(leaf) > 0)) {
+      return List.of(leaf);
+    }
+    List<Prospect> longer = new ArrayList<>();
+    for (; branching != 0; branching &= branching - 1) {
+      longer.add(end.then(Long.numberOfTrailingZeros(branching)));
+    }
+    return longer;
+  }
+
+  /** Positive for a leaf that is likely to drop rows, or can do nothing else. */
+  private double urgency(Prospect leaf) {
+    boolean onlyChecks = members.fresh(leaf.member, leaf.placed & ~(1L << leaf.member)) == 0;
+    return (onlyChecks ? NEUTRAL : REDUCING) - leaf.fanOut;
+  }
+
+  /**
+   * The members that are ready, but for patterns that share no variable with the rows, as long as
+   * others do.
+   *
+   * @param anyAnchored whether a pattern with a constant will do all the same
+   */
+  private long sensible(long placed, long present, boolean anyAnchored) {
+    long ready = members.ready(placed);
+    long bound = members.bound(placed) | present;
+    long joining = 0;
+    long anchored = 0;
+    for (long rest = ready; rest != 0; rest &= rest - 1) {
+      int member = Long.numberOfTrailingZeros(rest);
+      if (!(members.operators[member] instanceof MatchOperator pattern)
+          || (members.mentions(member) & bound) != 0) {
+        joining |= 1L << member;
+      } else if (pattern.isAnchored()) {
+        anchored |= 1L << member;
+      }
+    }
+    long sensible = joining | (anyAnchored || joining == 0 ? anchored : 0);
+    return sensible == 0 ? ready : sensible;
+  }
+
+  /** The order, with each leaf that only adds a value moved to where the rows are fewest. */
+  private Leg legs(Prospect end) {
+    List<Prospect> steps = new ArrayList<>();
+    for (Prospect at = end; at.previous != null; at = at.previous) {
+      steps.addFirst(at);
+    }
+    List<Prospect> order = new ArrayList<>();
+    long moved = 0;
+    for (Prospect step : steps) {
+      Prospect follows = narrowest(step, moved);
+      moved |= follows == null ? 0 : 1L << step.member;
+      order.add(follows == null ? order.size() : order.indexOf(follows) + 1, step);
+    }
+    return Leg.of(
+        members,
+        order.stream().mapToInt(step -> step.member).toArray(),
+        order.stream().mapToDouble(step -> step.fanOut).toArray());
+  }
+
+  /** The earlier step that this one should follow directly, if any, of those not moved. */
+  private @Nullable Prospect narrowest(Prospect step, long moved) {
+    Prospect before = step.previous;
+    if (before == null || step.fanOut > NEUTRAL || !members.isLeaf(step.member, before.placed)) {
+      return null;
+    }
+    long fresh = members.fresh(step.member, before.placed);
+    Prospect narrowest = null;
+    for (Prospect at = before.previous;
+        at != null
+            && at.previous != null
+            && members.fresh(step.member, at.placed) == fresh
+            && members.isReady(step.member, at.placed);
+        at = at.previous) {
+      if ((moved >>> at.member & 1) == 0
+          && NEUTRAL * at.rows < (narrowest == null ? before : narrowest).rows) {
+        narrowest = at;
+      }
+    }
+    return narrowest;
+  }
+}

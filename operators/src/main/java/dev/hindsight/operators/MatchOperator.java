@@ -1,0 +1,183 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the local shard once for each input row, reading matches straight into columns. */
+final class MatchOperator implements Operator {
+  static final int PLACES = 4;
+  static final int NO_SLOT = -1;
+
+  /** From {@link #join}: the sink wants no more. */
+  static final int STOPPED = -1;
+
+  /** Is asked before a pattern reads more matches than it was allowed. */
+  interface Watch {
+    /**
+     * Returns a higher allowance, or a negative number to stop before this row.
+     *
+     * @param ofRow about how many matches the row has
+     * @param inAll the same with those of earlier rows
+     */
+    long exceeded(int row, long ofRow, long inAll);
+  }
+
+  private static final int[] NONE_DEAD = {};
+
+  private final Plan.Match plan;
+  private final List<Operand> operands;
+  private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
+  private final boolean repeatsVariable;
+  private final boolean byObject;
+
+  /**
+   * Prepares a pattern.
+   *
+   * @param byObject whether every object will be read, which is faster in the dictionary's order
+   */
+  MatchOperator(Plan.Match plan, boolean byObject) {
+    this.byObject = byObject;
+    this.plan = plan;
+    operands = plan.places();
+    for (int place = 0; place < operands.size(); place++) {
+      if (operands.get(place) instanceof Operand.Variable(int slot)) {
+        slots[place] = slot;
+      }
+    }
+    int[] used = Arrays.stream(slots).filter(slot -> slot != NO_SLOT).toArray();
+    repeatsVariable = Arrays.stream(used).distinct().count() < used.length;
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    return join((ShardRun) run, input, plan.firstOnly(), NONE_DEAD, 0, null, sink) != STOPPED;
+  }
+
+  /**
+   * Returns how many input rows it has joined, or {@link #STOPPED}.
+   *
+   * @param dead slots that nothing reads afterwards
+   */
+  int join(
+      ShardRun run,
+      Batch input,
+      boolean oneIsEnough,
+      int[] dead,
+      long allowance,
+      @Nullable Watch watch,
+      Sink sink) {
+    ShardView.Cursor cursor = byObject ? run.cursor() : run.borrowCursor();
+    if (byObject) {
+      cursor.preferObjectOrder();
+    }
+    int[] ids = constants(run);
+    int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
+    Matches matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+    long allowed = watch == null ? Long.MAX_VALUE : allowance;
+    long expected = 0;
+    // The matches of the last row, while all of them are at hand.
+    int last = Integer.MAX_VALUE;
+    int row = 0;
+    for (; row < input.size(); row++) {
+      if (row % ShardRun.WARMED == 0) {
+        warm(run, input, ids[1], row);
+      }
+      if (!takeKeys(input, row, ids) && last < matches.room() && expected + last <= allowed) {
+        matches.repeat(row, last);
+        expected += last;
+        continue;
+      }
+      last = 0;
+      if (!run.seek(cursor, ids, isNamed())) {
+        continue;
+      }
+      if (watch != null || run.announces()) {
+        long ofRow = Math.min(most == 1 ? 1 : Long.MAX_VALUE, cursor.estimate());
+        expected += ofRow;
+        if (watch != null && expected > allowed) {
+          allowed = watch.exceeded(row, ofRow, expected);
+          if (allowed < 0) {
+            break;
+          }
+        }
+        if (run.announces()) {
+          run.expect(expected, (expected - ofRow) * (input.size() - 1 - row) / Math.max(1, row));
+        }
+      }
+      last = matches.read(cursor, row, most);
+      run.scanned(last);
+      while (matches.room() == 0) {
+        if (!matches.take().pushTo(sink)) {
+          return STOPPED;
+        }
+        last = Integer.MAX_VALUE;
+        matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
+        run.scanned(most == 1 ? 0 : matches.read(cursor, row, most));
+      }
+    }
+    if (!byObject) {
+      run.giveBack(cursor);
+    }
+    return matches.count() == 0 || matches.take().pushTo(sink) ? row : STOPPED;
+  }
+
+  /** Puts a row's values into the pattern, and returns whether any has changed. */
+  private boolean takeKeys(Batch input, int row, int[] ids) {
+    boolean changed = false;
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT) {
+        int id = input.value(slots[place], row);
+        changed |= id != ids[place];
+        ids[place] = id;
+      }
+    }
+    return changed;
+  }
+
+  /** The slot in a place, or {@link #NO_SLOT}. */
+  int slot(int place) {
+    return slots[place];
+  }
+
+  boolean isNamed() {
+    return plan.graph() != null;
+  }
+
+  /** Whether a constant stands at one of its ends. */
+  boolean isAnchored() {
+    return slots[0] == NO_SLOT || slots[2] == NO_SLOT;
+  }
+
+  /** The operator of a {@link Plan.Count}, which runs on the unit batch. */
+  Operator counting(int slot) {
+    return (anyRun, unit, sink) -> {
+      ShardRun run = (ShardRun) anyRun;
+      ShardView.Cursor cursor = run.cursor();
+      long count = run.seek(cursor, constants(run), isNamed()) ? cursor.skipAll() : 0;
+      return count == 0
+          || sink.accept(unit.with(slot, new int[] {run.intern(Term.integer(count))}));
+    };
+  }
+
+  private void warm(ShardRun run, Batch input, int predicate, int from) {
+    int to = Math.min(input.size(), from + ShardRun.WARMED);
+    boolean bySubject = slots[0] == NO_SLOT || input.column(slots[0]) != null;
+    int slot = slots[bySubject ? 0 : 2];
+    int[] keys = slot == NO_SLOT ? null : input.column(slot);
+    if (keys != null && slots[1] == NO_SLOT && to - from >= ShardRun.MIN_WARMED) {
+      run.view().warmSeeks(predicate, bySubject, keys, from, to);
+    }
+  }
+
+  int[] constants(Run run) {
+    int[] ids = new int[PLACES];
+    for (int place = 0; place < operands.size(); place++) {
+      ids[place] = run.constant(operands.get(place));
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.hindsight.operators;
+
+import static dev.hindsight.operators.MatchOperator.NO_SLOT;
+import static dev.hindsight.operators.MatchOperator.PLACES;
+
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+
+/**
+ * The matches of a pattern for one input batch, until they make an output batch. Only the places
+ * that the input does not give, and that something reads, have a column.
+ */
+final class Matches {
+  private static final int LEAST_ROOM = 8;
+
+  private final Batch input;
+  private final int[] slots;
+  private final int[] dead;
+  private final boolean repeatsVariable;
+  private final int mostRows;
+  private final int[][] found = new int[PLACES][];
+  private int[] origins;
+  private int count;
+
+  /** Whether each input row so far has had exactly one match, so that its columns can be shared. */
+  private boolean oneEach = true;
+
+  Matches(Batch input, int[] slots, int[] dead, boolean repeatsVariable, int mostRows) {
+    this.input = input;
+    this.slots = slots;
+    this.dead = dead;
+    this.repeatsVariable = repeatsVariable;
+    this.mostRows = mostRows;
+    origins = new int[Math.min(mostRows, input.size() + LEAST_ROOM)];
+    for (int place = 0; place < PLACES; place++) {
+      int slot = slots[place];
+      if (slot != NO_SLOT && (repeatsVariable || !(isDead(slot) || isGiven(slot)))) {
+        found[place] = new int[origins.length];
+      }
+    }
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** How many more fit before they must be {@linkplain #take taken}. */
+  int room() {
+    return mostRows - count;
+  }
+
+  /** Reads up to so many matches of a row. Fewer means that they have run out, or the room has. */
+  int read(ShardView.Cursor cursor, int row, int most) {
+    int first = count;
+    for (int end = first + Math.min(most, room()); count < end; ) {
+      if (count == origins.length) {
+        grow(count + 1);
+      }
+      int limit = Math.min(end, origins.length);
+      count += cursor.next(found[0], found[1], found[2], found[3], count, limit);
+      if (count < limit) {
+        break;
+      }
+    }
+    assign(row, first);
+    return count - first;
+  }
+
+  /** Gives a row the last so many matches again. There must be room. */
+  void repeat(int row, int last) {
+    if (count + last > origins.length) {
+      grow(count + last);
+    }
+    for (int[] column : found) {
+      if (column != null) {
+        System.arraycopy(column, count - last, column, count, last);
+      }
+    }
+    count += last;
+    assign(row, count - last);
+  }
+
+  /** The input's rows with their matches. Nothing may be added afterwards. */
+  @SuppressWarnings("NullAway") // Columns may be missing.
+  Batch take() {
+    int[][] columns = input.columns().clone();
+    for (int slot : dead) {
+      columns[slot] = null;
+    }
+    for (int place = 0; place < PLACES; place++) {
+      if (found[place] != null) {
+        columns[slots[place]] = null;
+      }
+    }
+    for (int slot = 0; !oneEach && slot < columns.length; slot++) {
+      columns[slot] = columns[slot] == null ? null : Batch.gather(columns[slot], origins, count);
+    }
+    for (int place = 0; place < PLACES; place++) {
+      if (found[place] != null) {
+        columns[slots[place]] = found[place];
+      }
+    }
+    Batch output = new Batch(columns, count);
+    return repeatsVariable ? output.where(row -> agrees(output, row)).without(dead) : output;
+  }
+
+  private void assign(int row, int first) {
+    oneEach &= count == first || (first == row && count == row + 1);
+    for (int at = first; at < count; at++) {
+      origins[at] = row;
+    }
+  }
+
+  private void grow(int least) {
+    int capacity = Math.min(mostRows, Math.max(least, 4 * origins.length));
+    origins = Arrays.copyOf(origins, capacity);
+    for (int place = 0; place < PLACES; place++) {
+      if (found[place] != null) {
+        found[place] = Arrays.copyOf(found[place], capacity);
+      }
+    }
+  }
+
+  private boolean isDead(int slot) {
+    for (int other : dead) {
+      if (other == slot) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isGiven(int slot) {
+    int[] column = input.column(slot);
+    return column != null && !JoinTable.anyUnbound(column, input.size());
+  }
+
+  private boolean agrees(Batch output, int row) {
+    for (int place = 0; place < PLACES; place++) {
+      if (slots[place] != NO_SLOT && found[place][row] != output.value(slots[place], row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

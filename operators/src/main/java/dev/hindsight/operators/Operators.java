@@ -1,0 +1,166 @@
+package dev.hindsight.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PackedRows;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Evaluator;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns plans into operators, and holds those that are a few lines long. */
+public final class Operators {
+  /** An expression costs about as much as handling this many rows. */
+  private static final int EXPRESSION_EFFORT = 16;
+
+  private Operators() {}
+
+  public static Operator compile(Plan plan) {
+    return switch (plan) {
+      case Plan.Match match -> new MatchOperator(match, false);
+      case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern, false).counting(slot);
+      case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
+      case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
+      case Plan.Filter(var condition) -> new FilterOperator(condition);
+      case Plan.Bind(var slot, var value) -> bind(slot, value);
+      case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
+      case Plan.Exists(var pattern, var origin, var mark) ->
+          new ExistsOperator(compile(pattern), origin, mark);
+      case Plan.Union(var branches) ->
+          new UnionOperator(branches.stream().map(Operators::compile).toList());
+      case Plan.Values values -> new HashJoinOperator(values(values), values.slots());
+      case Plan.HashJoin(var right, var slots) -> new HashJoinOperator(compile(right), slots);
+      case Plan.Minus(var right, var slots) -> minus(new HashJoinOperator(compile(right), slots));
+      case Plan.Closure closure -> new ClosureOperator(closure, compile(closure.step()));
+      case Plan.ForEach(var slot, var parameter, var body) ->
+          forEach(slot, parameter, compile(body));
+      case Plan.Seeded(var body, var keys, var slots) ->
+          new SeededOperator(compile(body), keys, slots);
+      case Plan.Correlated(var body, var keys, var slots) ->
+          new CorrelatedOperator(compile(body), keys, slots);
+      case Plan.Group _, Plan.Order _, Plan.Distinct _ -> gathering(plan, false);
+      case Plan.Window(var input, var offset, var limit) ->
+          new WindowOperator(compile(input), offset, limit);
+
+      case Plan.External(var operator) -> operator;
+    };
+  }
+
+  /** The operators of plans that each feed the next. */
+  static Operator[] compileInTurn(List<Plan> plans) {
+    Operator[] operators = new Operator[plans.size()];
+    Arrays.setAll(
+        operators,
+        at ->
+            plans.get(at) instanceof Plan.Match match
+                    && match.object() instanceof Operand.Variable(int object)
+                    && at + 1 < operators.length
+                    && plans.get(at + 1) instanceof Plan.Filter(var condition)
+                    && condition.slots().anyMatch(slot -> slot == object)
+                ? new MatchOperator(match, true)
+                : compile(plans.get(at)));
+    return operators;
+  }
+
+  /**
+   * A sort, group or DISTINCT that moves to disk when memory is short. What reads its rows may hold
+   * ids from one batch to the next only as a {@link IdHolder}.
+   */
+  public static Operator spilling(Plan plan) {
+    return gathering(plan, true);
+  }
+
+  private static Operator gathering(Plan plan, boolean spills) {
+    return switch (plan) {
+      case Plan.Group group -> new GroupOperator(group, spills);
+      case Plan.Order order -> new OrderOperator(order, spills);
+      case Plan.Distinct(var input, var slots) -> {
+        Operator source = compile(input);
+        yield new DistinctOperator(source, slots, spills, source instanceof OrderOperator);
+      }
+      default -> throw new IllegalArgumentException("it gathers no rows: " + plan);
+    };
+  }
+
+  private static Operator bind(int slot, Expression expression) {
+    Evaluator value = Evaluator.compile(expression);
+    return (run, input, sink) -> {
+      int[] values = new int[input.size()];
+      for (int row = 0; row < values.length; row++) {
+        run.spend(EXPRESSION_EFFORT);
+        int id = value.value(run, input.columns(), row);
+        values[row] = id == Terms.UNBOUND ? input.value(slot, row) : id;
+      }
+      int[] earlier = input.column(slot);
+      Batch bound = input.with(slot, values);
+      return (earlier == null
+              ? bound
+              : bound.where(row -> earlier[row] == Terms.UNBOUND || earlier[row] == values[row]))
+          .pushTo(sink);
+    };
+  }
+
+  private static Operator values(Plan.Values values) {
+    return (run, unit, sink) -> {
+      int[][] columns = unit.columns().clone();
+      List<List<Operand>> rows = values.rows();
+      for (int i = 0; i < values.slots().length; i++) {
+        int[] column = new int[rows.size()];
+        for (int row = 0; row < column.length; row++) {
+          column[row] = run.constant(rows.get(row).get(i));
+          run.spend(1);
+        }
+        columns[values.slots()[i]] = column;
+      }
+      return new Batch(columns, rows.size()).pushTo(sink);
+    };
+  }
+
+  /** Joins a long table, which is never sent to a replica. */
+  public static Operator table(Algebra.Table table) {
+    int[] slots = table.slots().stream().mapToInt(Integer::intValue).toArray();
+    Operator rows =
+        (run, unit, sink) -> {
+          int[][] columns = unit.columns().clone();
+          for (int slot : slots) {
+            columns[slot] = new int[table.size()];
+          }
+          int[] cells = {0};
+          PackedRows.forEachCell(
+              requireNonNull(run.term(table.rows())),
+              cell -> {
+                int at = cells[0]++;
+                if (cell.length() > 0) {
+                  columns[slots[at % slots.length]][at / slots.length] =
+                      run.terms().intern(cell.array(), cell.offset(), cell.length());
+                }
+                run.passed(1);
+              });
+          return sink.accept(new Batch(columns, cells[0] / slots.length));
+        };
+    return new HashJoinOperator(rows, slots);
+  }
+
+  private static Operator minus(HashJoinOperator right) {
+    return (run, input, sink) -> {
+      JoinTable table = right.table(run, input);
+      return input.where(row -> !table.subtracts(run, input, row)).pushTo(sink);
+    };
+  }
+
+  private static Operator forEach(int slot, int parameter, Operator body) {
+    return (run, input, sink) -> {
+      for (Batch rows : input.partition(new int[] {slot})) {
+        run.spend(EXPRESSION_EFFORT);
+        if (!run.withParameter(
+            parameter, run.terms().term(rows.value(slot, 0)), () -> body.run(run, rows, sink))) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+}

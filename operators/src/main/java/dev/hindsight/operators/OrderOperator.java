@@ -1,0 +1,243 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.functions.Evaluator;
+import dev.hindsight.functions.TermOrder;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
+final class OrderOperator implements Operator {
+  private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
+
+  /** Ranking a row costs about as much as hashing this many. */
+  private static final int EFFORT_TO_RANK = 8;
+
+  private final Operator source;
+  private final List<Algebra.SortKey> keys;
+  private final List<Evaluator> evaluators;
+  private final long needed;
+  private final boolean firstKeyRepeats;
+  private final int[] firstKeySlots;
+  private final long computedKeys;
+  private final boolean spills;
+
+  OrderOperator(Plan.Order order, boolean spills) {
+    this.spills = spills;
+    source = Operators.compile(order.input());
+    keys = order.keys();
+    evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
+    needed = order.needed();
+    computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
+    firstKeyRepeats = !keys.isEmpty() && Evaluator.isDeterministic(keys.getFirst().value());
+    firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    try (Rows rows = new Rows(run, input)) {
+      if (spills) {
+        run.holding(rows, () -> source.run(run, input, rows));
+      } else {
+        source.run(run, input, rows);
+      }
+      return rows.pushTo(sink);
+    }
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    source.prefetch(run, input);
+  }
+
+  private record Sorted(Batch rows, int[] order) {}
+
+  private final class Rows implements Sink, IdHolder, AutoCloseable {
+    private final Run run;
+    private final Batch none;
+    private final long rowBytes;
+    private final List<Batch> held = new ArrayList<>();
+    private long count;
+    private Batch lastKept;
+    private @Nullable SpilledRows spilled;
+
+    Rows(Run run, Batch input) {
+      this.run = run;
+      none = input.select(new int[0], 0);
+      lastKept = none;
+      rowBytes = JoinTable.bytes(input.columns().length / 2, 1);
+    }
+
+    @Override
+    public boolean accept(Batch offered) {
+      Batch batch = contenders(run, offered, lastKept);
+      if (batch.size() == 0) {
+        return true;
+      }
+      held.add(batch);
+      count += batch.size();
+      run.reserve(rowBytes * batch.size());
+      if ((count - MIN_ROWS_BETWEEN_CUTS) / 2 > needed) {
+        cut();
+      }
+      if (!gathers() || (spills && run.shouldSpill(rowBytes * count))) {
+        giveUpIds();
+      }
+      return true;
+    }
+
+    private void cut() {
+      Sorted sorted = sortOrSpill();
+      if (sorted != null) {
+        held.clear();
+        lastKept = sorted.rows.select(sorted.order, (int) needed);
+        held.add(lastKept);
+        run.release(rowBytes * (count - needed));
+        count = needed;
+      }
+    }
+
+    /** The rows held and their order, or null if ranking them took more memory than there is. */
+    private @Nullable Sorted sortOrSpill() {
+      // Each computed key becomes a term, which may be as long as its row, and cannot be taken
+      // back.
+      if (spills && computedKeys > 0 && run.bytesHeld() * (1 + computedKeys) > run.spillBytes()) {
+        giveUpIds();
+        return null;
+      }
+      try {
+        Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
+        return new Sorted(all, sort(run, all));
+      } catch (HindsightException failure) {
+        boolean lacksMemory =
+            failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.OVERLOADED;
+        if (!spills || !lacksMemory) {
+          throw failure;
+        }
+        giveUpIds();
+        return null;
+      }
+    }
+
+    /** Once rows are on disk, others gain from waiting in memory only if a cut may drop them. */
+    @Override
+    public boolean gathers() {
+      return spilled == null || needed <= MIN_ROWS_BETWEEN_CUTS;
+    }
+
+    @Override
+    public void giveUpIds() {
+      for (Batch batch : held) {
+        spilled = spilled == null ? new SpilledRows(run, keys, evaluators) : spilled;
+        spilled.add(batch);
+      }
+      held.clear();
+      lastKept = none;
+      run.release(rowBytes * count);
+      count = 0;
+    }
+
+    boolean pushTo(Sink sink) {
+      Sorted sorted = spilled == null && count > 0 ? sortOrSpill() : null;
+      if (spilled != null) {
+        giveUpIds();
+        return spilled.pushTo(new TermRows(run, none.columns().length, sink), needed);
+      }
+      boolean wanted = true;
+      int end = (int) Math.min(needed, count);
+      for (int first = 0; sorted != null && wanted && first < end; first += run.batchRows()) {
+        int size = Math.min(run.batchRows(), end - first);
+        run.passed(size);
+        wanted =
+            sink.accept(
+                sorted.rows.select(Arrays.copyOfRange(sorted.order, first, first + size), size));
+      }
+      return wanted;
+    }
+
+    @Override
+    public void close() {
+      run.release(rowBytes * count);
+      if (spilled != null) {
+        spilled.close();
+      }
+    }
+  }
+
+  /** The rows whose first key is no worse than that of the last row that a cut has kept. */
+  private Batch contenders(Run run, Batch batch, Batch kept) {
+    if (kept.size() == 0 || !firstKeyRepeats) {
+      return batch;
+    }
+    Evaluator key = evaluators.getFirst();
+    IntUnaryOperator against =
+        TermOrder.comparedWith(run.terms(), key.value(run, kept.columns(), kept.size() - 1));
+    int sign = keys.getFirst().descending() ? -1 : 1;
+    return batch.where(
+        row -> {
+          if (row % ShardRun.WARMED == 0) {
+            run.willRead(batch, firstKeySlots, row);
+          }
+          run.spend(EFFORT_TO_RANK);
+          return sign * against.applyAsInt(key.value(run, batch.columns(), row)) <= 0;
+        });
+  }
+
+  /** Sorts by each key in turn, looking at later keys only for ties among the rows needed. */
+  private int[] sort(Run run, Batch all) {
+    int[] order = new int[all.size()];
+    Arrays.setAll(order, row -> row);
+    sort(run, all, order, 0, order.length, 0);
+    return order;
+  }
+
+  private void sort(Run run, Batch all, int[] order, int from, int to, int key) {
+    int count = to - from;
+    if (count < 2 || key == keys.size()) {
+      return;
+    }
+    run.passed(4L * count);
+    int[] values = new int[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = evaluators.get(key).value(run, all.columns(), order[from + i]);
+      run.spend(1);
+    }
+    long sign = keys.get(key).descending() ? -1 : 1;
+    long[] ranked =
+        Fiber.inOneGo((long) EFFORT_TO_RANK * count, () -> rank(run, values, sign, order, from));
+    int start = 0;
+    for (int end = 1; end <= count && from + start < needed; end++) {
+      if (end == count || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
+        sort(run, all, order, from + start, from + end, key + 1);
+        start = end;
+      }
+    }
+  }
+
+  /** Orders some rows by their values, and returns each with its rank in the upper half. */
+  private static long[] rank(Run run, int[] values, long sign, int[] order, int from) {
+    int[] ranks =
+        TermOrder.ranks(
+            run.terms(),
+            values,
+            values.length,
+            bytes -> {
+              run.deadline().check();
+              run.checkRoomFor(bytes);
+            });
+    long[] ranked = new long[values.length];
+    Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
+    Arrays.sort(ranked);
+    for (int i = 0; i < ranked.length; i++) {
+      order[from + i] = (int) ranked[i];
+    }
+    return ranked;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A physical plan. All but {@link External} can be sent to a replica. */
+public sealed interface Plan {
+  /**
+   * A pattern in the local shard.
+   *
+   * @param graph null for the default graph
+   * @param firstOnly whether one match for each input row is enough
+   */
+  record Match(
+      Operand subject,
+      Operand predicate,
+      Operand object,
+      @Nullable Operand graph,
+      boolean firstOnly)
+      implements Plan {
+    /** The pattern with these three or four places. */
+    public static Match of(List<Operand> places, boolean firstOnly) {
+      return new Match(
+          places.get(0),
+          places.get(1),
+          places.get(2),
+          places.size() == 4 ? places.get(3) : null,
+          firstOnly);
+    }
+
+    /** Subject, predicate, object and, outside the default graph, the graph. */
+    public List<Operand> places() {
+      return graph == null
+          ? List.of(subject, predicate, object)
+          : List.of(subject, predicate, object, graph);
+    }
+  }
+
+  /**
+   * Binds a slot to the number of matches of a pattern that repeats no variable, without reading
+   * them.
+   */
+  record Count(Match pattern, int slot) implements Plan {}
+
+  /** Stages, each feeding the next. */
+  record Sequence(List<Stage> stages) implements Plan {}
+
+  /**
+   * Members that are joined in the local shard, in this order unless the index shows a better one.
+   * They mention at most 64 variables.
+   *
+   * @param given variables that every input row binds
+   * @param kept variables that are read afterwards
+   * @param distinct whether it does not matter how often a row comes
+   * @param blindRows how many more rows than expected a pattern may give before others are weighed
+   */
+  record Conjunction(List<Member> members, int[] given, int[] kept, boolean distinct, int blindRows)
+      implements Plan {
+    public static final int MAX_MEMBERS = 32;
+    public static final int MAX_VARIABLES = Long.SIZE;
+  }
+
+  record Filter(Expression condition) implements Plan {}
+
+  /** Binds a slot. A row that has another value there is dropped; an error binds nothing. */
+  record Bind(int slot, Expression value) implements Plan {}
+
+  /** Extends the rows that it can, and keeps the others. It numbers rows in {@code origin}. */
+  record LeftJoin(Plan right, int origin) implements Plan {}
+
+  /** Binds {@code mark} to whether the pattern extends the row. */
+  record Exists(Plan pattern, int origin, int mark) implements Plan {}
+
+  record Union(List<Plan> branches) implements Plan {}
+
+  /** Inline rows. A variable stands for UNDEF. */
+  record Values(int[] slots, List<List<Operand>> rows) implements Plan {}
+
+  /** Runs a plan once, on its own, and joins the slots of its solutions to the input. */
+  record HashJoin(Plan right, int[] slots) implements Plan {}
+
+  /** SPARQL's MINUS in general, for operands with no variable that both always bind. */
+  record Minus(Plan right, int[] slots) implements Plan {}
+
+  /**
+   * Binds {@code end} to each term that repeating a step reaches from a bound {@code start}.
+   *
+   * @param carried slots that all steps of one walk bind alike, such as a graph's. They may start
+   *     unbound unless the walk is reflexive.
+   */
+  record Closure(
+      int start,
+      int end,
+      Plan step,
+      int from,
+      int to,
+      boolean reflexive,
+      boolean transitive,
+      int[] carried)
+      implements Plan {}
+
+  /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
+  record ForEach(int slot, int parameter, Plan body) implements Plan {}
+
+  /**
+   * Runs a plan once for each distinct tuple of {@code keys}, on one row that binds only those, and
+   * joins the {@code slots} of its solutions to the rows with that tuple.
+   */
+  record Correlated(Plan body, int[] keys, int[] slots) implements Plan {}
+
+  /**
+   * Runs a plan on rows that bind only {@code keys}, one for each distinct tuple of them, and joins
+   * the {@code slots} of its solutions to the input. The keys are among those slots.
+   */
+  record Seeded(Plan body, int[] keys, int[] slots) implements Plan {}
+
+  /** This and the next three see all solutions of their input, so they run on one row at a time. */
+  record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}
+
+  /** Sorts. Rows after the first {@code needed} may be left out. */
+  record Order(Plan input, List<Algebra.SortKey> keys, long needed) implements Plan {}
+
+  record Distinct(Plan input, int[] slots) implements Plan {}
+
+  record Window(Plan input, long offset, long limit) implements Plan {}
+
+  /** An operator that only a gateway has. */
+  record External(Operator operator) implements Plan {}
+
+  /**
+   * One member of a {@link Conjunction}.
+   *
+   * @param item the counter of its rows, or {@link Stage#UNCOUNTED}
+   * @param binds variables that all its rows bind
+   * @param needs variables that must be bound first
+   * @param after the members that must run first, a bit each
+   * @param fanOut the rows that the planner expects for each row in
+   */
+  record Member(
+      Plan plan, int item, int[] mentions, int[] binds, int[] needs, long after, double fanOut) {}
+
+  /**
+   * One stage of a {@link Sequence}.
+   *
+   * @param item the counter of its rows, or {@link #UNCOUNTED}
+   * @param dead slots that nothing reads after it
+   * @param anchor the stage whose input is a good guess of its own, for prefetching; itself if none
+   */
+  record Stage(Plan plan, int item, int[] dead, int anchor) {
+    public static final int UNCOUNTED = -1;
+
+    /** A stage that is neither counted nor prefetched. */
+    public static Stage uncounted(Plan plan, int... dead) {
+      return new Stage(plan, UNCOUNTED, dead, Integer.MAX_VALUE);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.AlgebraCodec;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
+public final class PlanCodec {
+  private static final int MAX_DEPTH = 500;
+  private static final int MAX_PARAMETERS = 1 << 20;
+
+  private PlanCodec() {}
+
+  public static Encoder write(Encoder out, Plan plan) {
+    return switch (plan) {
+      case Plan.Match match ->
+          out.number(0).list(match.places(), AlgebraCodec::writeOperand).bool(match.firstOnly());
+      case Plan.Sequence(var stages) ->
+          out.number(1)
+              .list(
+                  stages,
+                  (_, stage) -> write(out, stage.plan()).signed(stage.item()).ints(stage.dead()));
+      case Plan.Filter(var condition) -> expression(out.number(2), condition);
+      case Plan.Bind(var slot, var value) -> expression(out.number(3).number(slot), value);
+      case Plan.LeftJoin(var right, var origin) -> write(out.number(4), right).number(origin);
+      case Plan.Exists(var pattern, var origin, var mark) ->
+          write(out.number(5), pattern).number(origin).number(mark);
+      case Plan.Union(var branches) -> out.number(6).list(branches, PlanCodec::write);
+      case Plan.Values(var slots, var rows) ->
+          out.number(7)
+              .ints(slots)
+              .list(rows, (_, row) -> out.list(row, AlgebraCodec::writeOperand));
+      case Plan.HashJoin(var right, var slots) -> write(out.number(8), right).ints(slots);
+      case Plan.Minus(var right, var slots) -> write(out.number(9), right).ints(slots);
+      case Plan.Closure closure ->
+          write(out.number(10).number(closure.start()).number(closure.end()), closure.step())
+              .number(closure.from())
+              .number(closure.to())
+              .bool(closure.reflexive())
+              .bool(closure.transitive())
+              .ints(closure.carried());
+      case Plan.ForEach(var slot, var parameter, var body) ->
+          write(out.number(11).number(slot).number(parameter), body);
+      case Plan.Group(var input, var keys, var aggregates) ->
+          write(out.number(12), input).ints(keys).list(aggregates, AlgebraCodec::writeAggregate);
+      case Plan.Order(var input, var keys, var needed) ->
+          write(out.number(13), input)
+              .list(keys, (_, key) -> expression(out, key.value()).bool(key.descending()))
+              .number(needed);
+      case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
+      case Plan.Window(var input, var offset, var limit) ->
+          write(out.number(15), input).number(offset).number(limit);
+      case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
+      case Plan.Seeded(var body, var keys, var slots) ->
+          write(out.number(20), body).ints(keys).ints(slots);
+      case Plan.Correlated(var body, var keys, var slots) ->
+          write(out.number(17), body).ints(keys).ints(slots);
+
+      case Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows) ->
+          out.number(19)
+              .list(members, PlanCodec::member)
+              .ints(given)
+              .ints(kept)
+              .bool(distinct)
+              .number(blindRows);
+
+      case Plan.External _ ->
+          throw new IllegalArgumentException("only a gateway can run this plan");
+    };
+  }
+
+  public static Plan read(Decoder in) {
+    return read(in, 0);
+  }
+
+  private static Plan read(Decoder in, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw Decoder.malformed("a plan is nested too deeply");
+    }
+    Supplier<Plan> child = () -> read(in, depth + 1);
+    return switch (in.natural()) {
+      case 0 -> match(in.list(AlgebraCodec::readOperand), in.bool());
+      case 1 ->
+          new Plan.Sequence(
+              in.list(
+                  _ ->
+                      new Plan.Stage(
+                          child.get(), (int) in.signed(), in.ints(), Integer.MAX_VALUE)));
+      case 2 -> new Plan.Filter(AlgebraCodec.readExpression(in));
+      case 3 -> new Plan.Bind(in.natural(), AlgebraCodec.readExpression(in));
+      case 4 -> new Plan.LeftJoin(child.get(), in.natural());
+      case 5 -> new Plan.Exists(child.get(), in.natural(), in.natural());
+      case 6 -> new Plan.Union(in.list(_ -> child.get()));
+      case 7 -> new Plan.Values(in.ints(), in.list(_ -> in.list(AlgebraCodec::readOperand)));
+      case 8 -> new Plan.HashJoin(child.get(), in.ints());
+      case 9 -> new Plan.Minus(child.get(), in.ints());
+      case 10 ->
+          new Plan.Closure(
+              in.natural(),
+              in.natural(),
+              child.get(),
+              in.natural(),
+              in.natural(),
+              in.bool(),
+              in.bool(),
+              in.ints());
+      case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
+      case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
+      case 13 ->
+          new Plan.Order(
+              child.get(),
+              in.list(_ -> new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool())),
+              rows(in));
+      case 14 -> new Plan.Distinct(child.get(), in.ints());
+      case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
+      case 16 -> count(child.get(), in.natural());
+      case 20 -> new Plan.Seeded(child.get(), in.ints(), in.ints());
+      case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
+
+      case 19 ->
+          new Plan.Conjunction(
+              in.list(_ -> member(child.get(), in)), in.ints(), in.ints(), in.bool(), in.natural());
+
+      default -> throw Decoder.malformed("unknown kind of plan");
+    };
+  }
+
+  private static void member(Encoder out, Plan.Member member) {
+    write(out, member.plan()).signed(member.item()).ints(member.mentions()).ints(member.binds());
+    out.ints(member.needs()).number(member.after()).real(member.fanOut());
+  }
+
+  private static Plan.Member member(Plan plan, Decoder in) {
+    return new Plan.Member(
+        plan, (int) in.signed(), in.ints(), in.ints(), in.ints(), in.number(), in.real());
+  }
+
+  private static long rows(Decoder in) {
+    long rows = in.number();
+    if (rows < 0) {
+      throw Decoder.malformed("a negative number of rows");
+    }
+    return rows;
+  }
+
+  private static Plan match(List<Operand> places, boolean firstOnly) {
+    if (places.size() != 3 && places.size() != 4) {
+      throw Decoder.malformed("a pattern has " + places.size() + " places");
+    }
+    return Plan.Match.of(places, firstOnly);
+  }
+
+  private static Plan count(Plan pattern, int slot) {
+    if (pattern instanceof Plan.Match match) {
+      return new Plan.Count(match, slot);
+    }
+    throw Decoder.malformed("a count needs a pattern");
+  }
+
+  private static Encoder expression(Encoder out, Expression expression) {
+    AlgebraCodec.writeExpression(out, expression);
+    return out;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.hindsight.operators;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a table's rows by the values of some columns. Rows come in their order, and then -1. */
+final class RowIndex {
+  /** Null if the key is one small number, which is then its own place in {@code first}. */
+  private final @Nullable TupleSet keys;
+
+  private final int[] first;
+  private final int[] next;
+
+  RowIndex(Run run, int[][] columns, int rows) {
+    int bound = columns.length == 1 ? smallBound(columns[0], rows) : 0;
+    keys = bound > 0 ? null : new TupleSet(columns.length).expect(rows);
+    first = new int[bound > 0 ? bound : rows];
+    next = new int[rows];
+    Arrays.fill(first, -1);
+    for (int row = rows - 1; row >= 0; row--) {
+      int key = keys == null ? columns[0][row] : keys.add(columns, row);
+      next[row] = first[key];
+      first[key] = row;
+      run.spend(1);
+    }
+  }
+
+  /** The first row that has the key in a row of some other columns. */
+  int first(int[][] probe, int row) {
+    int key = keys == null ? probe[0][row] : keys.find(probe, row);
+    return key < 0 || key >= first.length ? -1 : first[key];
+  }
+
+  int next(int row) {
+    return next[row];
+  }
+
+  /** One more than the highest value, or 0 if the values are negative or far apart. */
+  private static int smallBound(int[] values, int rows) {
+    int least = 0;
+    int most = 0;
+    for (int row = 0; row < rows; row++) {
+      least = Math.min(least, values[row]);
+      most = Math.max(most, values[row]);
+    }
+    return least == 0 && most < 2L * rows + 256 ? most + 1 : 0;
+  }
+}

@@ -1,0 +1,247 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.functions.Scope;
+import dev.hindsight.operators.spill.ExternalSort;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one execution of a plan: its terms, parameters, counters and limits. */
+public abstract class Run implements Scope {
+  /** Rows or index entries between looks at the clock. */
+  private static final int EFFORT_BETWEEN_CHECKS = 1024;
+
+  private static final int CHECKPOINT_EFFORT = 256;
+
+  private static final int CHUNKS_PER_SPILL = 8;
+
+  /** Just under a power of two, since a chunk's array doubles as it grows. */
+  private static final long MAX_CHUNK_BYTES = 30 << 20;
+
+  private final long nowMillis;
+  private final long memoryLimitBytes;
+  private final int batchRows;
+  private final long[] rowsIn;
+  private final long[] rowsOut;
+  private final List<IdHolder> holders = new ArrayList<>(0);
+  private Term[] parameters;
+  private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
+  private long rowsPassed;
+  private long effort;
+  private long reservedBytes;
+
+  protected Run(
+      Term[] parameters, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+    this.parameters = parameters;
+    this.nowMillis = nowMillis;
+    this.batchRows = batchRows;
+    this.memoryLimitBytes = memoryLimitBytes;
+    rowsIn = new long[items];
+    rowsOut = new long[items];
+  }
+
+  /** Called every thousand rows or so: the time to stop, or to let other work run. */
+  protected abstract void breathe();
+
+  /**
+   * Says that the terms of some slots will be read, for {@link ShardRun#WARMED} rows from one on.
+   */
+  protected void willRead(Batch batch, int[] slots, int from) {}
+
+  protected abstract Deadline deadline();
+
+  /** The memory that this run's terms take. */
+  protected abstract long termBytes();
+
+  @Override
+  public final Term parameter(int index) {
+    return parameters[index];
+  }
+
+  @Override
+  public final long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public final void checkpoint() {
+    spend(CHECKPOINT_EFFORT);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each key belongs to one operator, which keeps one type under it.
+  public final <T> T local(Object key, Supplier<T> initial) {
+    Object value = locals.get(key);
+    if (value == null) {
+      value = initial.get();
+      locals.put(key, value);
+    }
+    return (T) value;
+  }
+
+  public final @Nullable Object existing(Object key) {
+    return locals.get(key);
+  }
+
+  public final void forget(Object key) {
+    locals.remove(key);
+  }
+
+  /** The memory past which sorts, groups and DISTINCT move to disk, in a run that has one. */
+  protected long spillBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** The folder for what spills. Only plans that a gateway has built ask for it. */
+  protected Path scratch() {
+    throw new UnsupportedOperationException("this run cannot spill");
+  }
+
+  /** For a point where nothing holds an id but {@link IdHolder}s. */
+  public void forgetTermsIfMany() {}
+
+  /**
+   * Whether terms are worth forgetting. If so, every {@link IdHolder} has now given up its ids.
+   *
+   * @param usualBytes how much is worth it while no holder gathers rows
+   */
+  protected final boolean readyToForget(long usualBytes) {
+    if (bytesHeld() <= usualBytes
+        || (bytesHeld() <= spillBytes() && holders.stream().anyMatch(IdHolder::gathers))) {
+      return false;
+    }
+    // Later ones are nearer the source, and may pass rows to earlier ones.
+    List.copyOf(holders).reversed().forEach(IdHolder::giveUpIds);
+    return true;
+  }
+
+  final boolean holding(IdHolder holder, BooleanSupplier work) {
+    holders.add(holder);
+    try {
+      return work.getAsBoolean();
+    } finally {
+      holders.removeLast();
+    }
+  }
+
+  /** Whether memory is short, and an operator that holds this much would help by spilling. */
+  final boolean shouldSpill(long ownBytes) {
+    return bytesHeld() > spillBytes() && ownBytes > spillBytes() / CHUNKS_PER_SPILL;
+  }
+
+  final ExternalSort externalSort() {
+    return new ExternalSort(scratch(), Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL));
+  }
+
+  /** Fails the run if it could not hold this much more. */
+  final void checkRoomFor(long bytes) {
+    try {
+      reserve(bytes);
+    } finally {
+      release(bytes);
+    }
+  }
+
+  /** Drops all that operators remember, and the memory reserved for it. */
+  protected final void forgetAll() {
+    locals.clear();
+    reservedBytes = 0;
+  }
+
+  /** The term of a constant or parameter; null for a variable. */
+  public final @Nullable Term term(Operand operand) {
+    return switch (operand) {
+      case Operand.Constant(Term term) -> term;
+      case Operand.Parameter(int index) -> parameters[index];
+      case Operand.Variable _ -> null;
+    };
+  }
+
+  /** The id of a constant or parameter; unbound for a variable. */
+  public final int constant(Operand operand) {
+    Term term = term(operand);
+    return term == null ? Terms.UNBOUND : terms().intern(term);
+  }
+
+  /** Runs a body with one more parameter, and with nothing remembered from other values of it. */
+  final boolean withParameter(int index, Term value, BooleanSupplier body) {
+    Term[] outerParameters = parameters;
+    IdentityHashMap<Object, Object> outerLocals = locals;
+    parameters = Arrays.copyOf(parameters, Math.max(parameters.length, index + 1));
+    parameters[index] = value;
+    locals = new IdentityHashMap<>(8);
+    try {
+      return body.getAsBoolean();
+    } finally {
+      parameters = outerParameters;
+      locals = outerLocals;
+    }
+  }
+
+  /** The rows at which a batch is full. */
+  public final int batchRows() {
+    return batchRows;
+  }
+
+  public final void count(int item, long in, long out) {
+    if (item >= 0) {
+      rowsIn[item] += in;
+      rowsOut[item] += out;
+    }
+  }
+
+  public final long[] rowsIn() {
+    return rowsIn;
+  }
+
+  public final long[] rowsOut() {
+    return rowsOut;
+  }
+
+  /** Accounts for rows that an operator handled. */
+  public final void passed(long rows) {
+    rowsPassed += rows;
+    spend(rows);
+  }
+
+  public final long rowsPassed() {
+    return rowsPassed;
+  }
+
+  protected final void spend(long amount) {
+    effort += amount;
+    if (effort >= EFFORT_BETWEEN_CHECKS) {
+      effort = 0;
+      reserve(0);
+      breathe();
+    }
+  }
+
+  /** Accounts for memory that an operator holds, and fails the run if it is too much. */
+  public void reserve(long bytes) {
+    reservedBytes += bytes;
+    if (bytesHeld() > memoryLimitBytes) {
+      throw new HindsightException(
+          ErrorCode.MEMORY_LIMIT,
+          "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
+    }
+  }
+
+  public final void release(long bytes) {
+    reservedBytes -= bytes;
+  }
+
+  protected final long bytesHeld() {
+    return reservedBytes + termBytes();
+  }
+}

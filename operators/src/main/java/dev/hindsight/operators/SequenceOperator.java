@@ -1,0 +1,63 @@
+package dev.hindsight.operators;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Runs stages one into the next, and counts the rows around each for the predictor. */
+final class SequenceOperator implements Operator {
+  private final Plan.Stage[] stages;
+  private final Operator[] operators;
+
+  /** For each stage, the later ones that prefetch from its input. */
+  private final int[][] followers;
+
+  SequenceOperator(List<Plan.Stage> list) {
+    stages = list.toArray(Plan.Stage[]::new);
+    operators = Operators.compileInTurn(list.stream().map(Plan.Stage::plan).toList());
+    followers = new int[stages.length][];
+    Arrays.setAll(
+        followers,
+        at ->
+            IntStream.range(at + 1, list.size())
+                .filter(later -> list.get(later).anchor() == at)
+                .toArray());
+  }
+
+  @Override
+  public boolean run(Run run, Batch input, Sink sink) {
+    return runFrom(0, run, input, sink);
+  }
+
+  @Override
+  public void prefetch(Run run, Batch input) {
+    if (stages.length > 0) {
+      operators[0].prefetch(run, input);
+      prefetchFollowers(0, run, input);
+    }
+  }
+
+  private boolean runFrom(int at, Run run, Batch input, Sink sink) {
+    if (at == stages.length) {
+      return sink.accept(input);
+    }
+    Plan.Stage stage = stages[at];
+    prefetchFollowers(at, run, input);
+    run.count(stage.item(), input.size(), 0);
+    return operators[at].run(
+        run,
+        input,
+        output -> {
+          run.count(stage.item(), 0, output.size());
+          run.passed(output.size());
+          return runFrom(
+              at + 1, run, stage.dead().length == 0 ? output : output.without(stage.dead()), sink);
+        });
+  }
+
+  private void prefetchFollowers(int at, Run run, Batch input) {
+    for (int later : followers[at]) {
+      operators[later].prefetch(run, input);
+    }
+  }
+}

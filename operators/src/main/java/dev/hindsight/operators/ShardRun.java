@@ -1,0 +1,227 @@
+package dev.hindsight.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run on one shard or serving copy, where {@link Plan.Match} can read. Its ids are that view's
+ * own.
+ */
+public abstract class ShardRun extends Run implements Terms {
+  /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
+  public static final int WARMED = 128;
+
+  public static final int MIN_WARMED = 3;
+
+  private static final int PROBE_EFFORT = 8;
+  private static final int ANNOUNCEMENT_GROWTH = 4;
+
+  private final ShardView view;
+  private final @Nullable Footprint footprint;
+  private final Slice scratch = new Slice();
+  private final int @Nullable [] defaultGraphs;
+  private final int @Nullable [] namedGraphs;
+
+  /** Terms that the shard lacks. Their ids here are negative. */
+  private @Nullable TermTable strangers;
+
+  private long quietEntries = Long.MAX_VALUE;
+  private ShardView.@Nullable Cursor spareCursor;
+  private long probes;
+  private long entries;
+
+  /** Starts a run. It notes each pattern that it looks up in the footprint, if there is one. */
+  protected ShardRun(
+      ShardView view,
+      Term[] parameters,
+      Dataset dataset,
+      @Nullable Footprint footprint,
+      long nowMillis,
+      int items,
+      int batchRows,
+      long memoryLimitBytes) {
+    super(parameters, nowMillis, items, batchRows, memoryLimitBytes);
+    this.footprint = footprint;
+    this.view = view;
+    defaultGraphs = present(view, dataset.defaultGraphs());
+    namedGraphs = present(view, dataset.namedGraphs());
+  }
+
+  @Override
+  public final Terms terms() {
+    return this;
+  }
+
+  @Override
+  public final int intern(byte[] array, int offset, int length) {
+    int id = view.find(array, offset, length);
+    if (id != ShardView.ANY) {
+      return id;
+    }
+    if (strangers == null) {
+      strangers = TermTable.SPARES.borrow();
+    }
+    return -strangers.intern(array, offset, length);
+  }
+
+  @Override
+  public final void read(int id, Slice into) {
+    if (id > 0) {
+      view.read(id, into);
+    } else {
+      requireNonNull(strangers).read(-id, into);
+    }
+  }
+
+  /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */
+  public final long hash(int id) {
+    if (id <= 0) {
+      return id == UNBOUND ? Footprint.ANY : requireNonNull(strangers).hash(-id);
+    }
+    view.read(id, scratch);
+    return scratch.hash();
+  }
+
+  /** Forgets the terms that the view lacks. Their ids will be given out again. */
+  protected final void forgetStrangers() {
+    if (strangers != null) {
+      strangers.truncate(0);
+    }
+  }
+
+  /** For the end of the run. */
+  protected final void releaseStrangers() {
+    if (strangers != null) {
+      TermTable.SPARES.giveBack(strangers);
+      strangers = null;
+    }
+  }
+
+  @Override
+  protected final long termBytes() {
+    return strangers == null ? 0 : strangers.bytesUsed();
+  }
+
+  @Override
+  protected final void willRead(Batch batch, int[] slots, int from) {
+    int to = Math.min(batch.size(), from + WARMED);
+    if (to - from >= MIN_WARMED) {
+      for (int slot : slots) {
+        int[] ids = batch.column(slot);
+        // Terms that lie side by side need no help.
+        if (ids != null && Math.abs(ids[to - 1] - ids[from]) > 2 * (to - from)) {
+          view.warmReads(ids, from, to);
+        }
+      }
+    }
+  }
+
+  /** Has each pattern that is about to read more entries {@link #announce} them first. */
+  public final void announcePast(long quiet) {
+    quietEntries = quiet;
+  }
+
+  /** Hears how many entries a pattern will read in all. It may wait, or throw. */
+  protected void announce(long ofPattern) {}
+
+  final boolean announces() {
+    return quietEntries != Long.MAX_VALUE;
+  }
+
+  /** Notes the matches of a pattern's rows so far, and a guess of those of the rest. */
+  final void expect(long known, long guessed) {
+    if (known > quietEntries) {
+      quietEntries = ANNOUNCEMENT_GROWTH * (known + guessed);
+      announce(known + guessed);
+    }
+  }
+
+  /** A cursor that lets other work run, however many rows it must pass over to find a match. */
+  final ShardView.Cursor cursor() {
+    ShardView.Cursor cursor = view.cursor();
+    cursor.pauseWith(this::checkpoint);
+    return cursor;
+  }
+
+  /** The same, for use until it is given back. One after the other, a run's patterns share one. */
+  final ShardView.Cursor borrowCursor() {
+    ShardView.Cursor cursor = spareCursor == null ? cursor() : spareCursor;
+    spareCursor = null;
+    return cursor;
+  }
+
+  final void giveBack(ShardView.Cursor cursor) {
+    spareCursor = cursor;
+  }
+
+  /** Positions a cursor, or returns false if nothing can match. */
+  final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
+    if (footprint != null && !footprint.isTooLarge()) {
+      footprint.add(hash(ids[0]), hash(ids[1]), ids[0] == UNBOUND ? hash(ids[2]) : Footprint.ANY);
+    }
+    return peek(cursor, ids, named);
+  }
+
+  /** The same for a look-up that no answer depends on. */
+  final boolean peek(ShardView.Cursor cursor, int[] ids, boolean named) {
+    probes++;
+    spend(PROBE_EFFORT);
+    int graph = ids[3];
+    if ((ids[0] | ids[1] | ids[2] | graph) < 0) {
+      return false;
+    }
+    int[] graphs = named ? namedGraphs : defaultGraphs;
+    if (graph != ShardView.ANY) {
+      if (graphs != null && Arrays.binarySearch(graphs, graph) < 0) {
+        return false;
+      }
+      graphs = new int[] {graph};
+    }
+    if (graphs != null && graphs.length == 0) {
+      return false;
+    }
+    if (named) {
+      cursor.seekQuads(ids[0], ids[1], ids[2], graphs);
+    } else {
+      cursor.seekTriples(ids[0], ids[1], ids[2], graphs);
+    }
+    return true;
+  }
+
+  protected final ShardView view() {
+    return view;
+  }
+
+  final void scanned(int count) {
+    entries += count;
+    spend(count);
+  }
+
+  public final long probes() {
+    return probes;
+  }
+
+  public final long entries() {
+    return entries;
+  }
+
+  private static int @Nullable [] present(ShardView view, @Nullable List<Term> graphs) {
+    return graphs == null
+        ? null
+        : graphs.stream()
+            .mapToInt(graph -> view.find(graph.bytes(), 0, graph.bytes().length))
+            .filter(id -> id != ShardView.ANY)
+            .sorted()
+            .distinct()
+            .toArray();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.wire.Fiber;
+import java.util.Arrays;
+
+/** Distinct tuples of ints, numbered from 0 in the order that they came. */
+public final class TupleSet {
+  /** The tuples that are expected may well be repeats, so room is made for no more than this. */
+  private static final int MAX_EXPECTED = 511;
+
+  private final int[][] columns;
+  private int[] buckets = new int[16];
+  private int size;
+
+  public TupleSet(int width) {
+    columns = new int[width][8];
+  }
+
+  /** Makes room for more tuples in one step. */
+  public TupleSet expect(int more) {
+    int length = 4 * Integer.highestOneBit(Math.min(MAX_EXPECTED, size + more));
+    if (length > buckets.length) {
+      grow(length);
+    }
+    return this;
+  }
+
+  /** The number of the tuple in a row of some columns, which is added if it is new. */
+  public int add(int[][] source, int row) {
+    int bucket = bucketOf(source, row);
+    if (buckets[bucket] != 0) {
+      return buckets[bucket] - 1;
+    }
+    for (int i = 0; i < columns.length; i++) {
+      columns[i][size] = source[i][row];
+    }
+    buckets[bucket] = ++size;
+    if (2 * size == buckets.length) {
+      int length = buckets.length * (size < 4096 ? 4 : 2);
+      buckets = Fiber.inOneGo(size, () -> grow(length));
+    }
+    return size - 1;
+  }
+
+  public boolean addIfNew(int[][] source, int row) {
+    int before = size;
+    return add(source, row) == before;
+  }
+
+  /** The tuple's number, or -1. */
+  public int find(int[][] source, int row) {
+    return buckets[bucketOf(source, row)] - 1;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** One place of every tuple. The array may be replaced when a tuple is added. */
+  public int[] column(int index) {
+    return columns[index];
+  }
+
+  private int bucketOf(int[][] source, int row) {
+    int mask = buckets.length - 1;
+    if (columns.length == 1) {
+      return bucketOf(source[0][row], columns[0], mask);
+    }
+    int bucket = hash(source, row) & mask;
+    while (buckets[bucket] != 0 && !holds(buckets[bucket] - 1, source, row)) {
+      bucket = (bucket + 1) & mask;
+    }
+    return bucket;
+  }
+
+  private int bucketOf(int value, int[] values, int mask) {
+    int bucket = (int) (mix(0, value) >>> Integer.SIZE) & mask;
+    while (buckets[bucket] != 0 && values[buckets[bucket] - 1] != value) {
+      bucket = (bucket + 1) & mask;
+    }
+    return bucket;
+  }
+
+  private static long mix(long hash, int value) {
+    return (Long.rotateLeft(hash, 29) + value) * 0x9E3779B97F4A7C15L;
+  }
+
+  private boolean holds(int tuple, int[][] source, int row) {
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i][tuple] != source[i][row]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int hash(int[][] source, int row) {
+    long hash = 0;
+    for (int i = 0; i < columns.length; i++) {
+      hash = mix(hash, source[i][row]);
+    }
+    return (int) (hash >>> Integer.SIZE);
+  }
+
+  private int[] grow(int length) {
+    buckets = new int[length];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = Arrays.copyOf(columns[i], buckets.length / 2);
+    }
+    int mask = buckets.length - 1;
+    for (int tuple = 0; tuple < size; tuple++) {
+      int bucket = hash(columns, tuple) & mask;
+      while (buckets[bucket] != 0) {
+        bucket = (bucket + 1) & mask;
+      }
+      buckets[bucket] = tuple + 1;
+    }
+    return buckets;
+  }
+}

@@ -1,0 +1,228 @@
+package dev.hindsight.operators.fragment;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.wire.Fiber;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one fragment that a gateway has taken, so that another copy can supply the rest.
+ *
+ * <p>Copies hold the same rows in different orders, so a position would mean nothing to the next.
+ * Instead each row leaves a keyed 128-bit fingerprint, and the next copy's rows are dropped as
+ * often as they were taken. Once every row taken has been met again, the rows taken and those still
+ * to come are together exactly that copy's answer, even if the fragment was free to choose.
+ *
+ * <p>A plain LIMIT need not meet them again: any rows of its input will do, up to its number.
+ */
+public final class Delivered implements AutoCloseable {
+  private static final long NO_LIMIT = -1;
+  private static final int PRINT_BYTES = 2 * Long.BYTES;
+
+  /** A fingerprint, then one more than the times that it is owed; all 0 if free. */
+  private static final int SLOT_LONGS = 3;
+
+  private final Hasher128 hasher = Hashing.xxh3_128(ThreadLocalRandom.current().nextLong());
+  private final Fragment fragment;
+  private final Path scratch;
+
+  /** Every fingerprint taken, or null once there was no room for one. */
+  private @Nullable SpillingLongs taken;
+
+  private @Nullable SpillingLongs table;
+  private long owed;
+
+  /** What the fingerprints and the slots should add up to, since a file may be damaged. */
+  private long takenSum;
+
+  private long tableSum;
+
+  /** The rows that a plain LIMIT still allows, or {@link #NO_LIMIT}. */
+  private long allowed;
+
+  public Delivered(Fragment fragment, Path scratch) {
+    this.fragment = fragment;
+    this.scratch = scratch;
+    taken = new SpillingLongs(scratch);
+    allowed =
+        !fragment.distinct()
+                && fragment.plan() instanceof Plan.Window(Plan input, long offset, long limit)
+                && offset == 0
+                && isFixed(input)
+            ? limit
+            : NO_LIMIT;
+  }
+
+  /** Whether every copy surely makes the same rows, or a leading part of them in order. */
+  private static boolean isFixed(Plan plan) {
+    return switch (plan) {
+      case Plan.Match _, Plan.Filter _, Plan.Bind _, Plan.Values _, Plan.Closure _ -> true;
+      case Plan.Sequence(var stages) -> stages.stream().allMatch(stage -> isFixed(stage.plan()));
+      case Plan.Union(var branches) -> branches.stream().allMatch(Delivered::isFixed);
+      case Plan.LeftJoin join -> isFixed(join.right());
+      case Plan.Exists exists -> isFixed(exists.pattern());
+      case Plan.HashJoin join -> isFixed(join.right());
+      case Plan.Minus minus -> isFixed(minus.right());
+      case Plan.Order order -> isFixed(order.input());
+      case Plan.Distinct distinct -> isFixed(distinct.input());
+      default -> false;
+    };
+  }
+
+  /** Drops from an unread page the rows that an earlier copy gave, and notes the others. */
+  public void admit(Page page) {
+    if (taken == null && table == null) {
+      return;
+    }
+    long[] prints = page.fingerprints(hasher, fragment.outputs().length);
+    int kept = prints.length;
+    SpillingLongs slots = table;
+    if (slots != null && (owed > 0 || allowed != NO_LIMIT)) {
+      BitSet unwanted = new BitSet();
+      kept = Fiber.inOneGo(slots.size(), () -> settle(slots.contents(), prints, unwanted));
+      page.drop(unwanted);
+    }
+    allowed -= allowed == NO_LIMIT ? 0 : kept / 2;
+    for (int at = 0; at < kept; at += 2) {
+      takenSum += check(prints[at], prints[at + 1], 1);
+    }
+    if (taken != null && !taken.add(prints, kept)) {
+      taken.close();
+      taken = null;
+    }
+  }
+
+  /** Whether every row has been noted. */
+  public boolean isComplete() {
+    return taken != null;
+  }
+
+  /** Prepares for another copy's first page, and says whether there was room to. */
+  public boolean startAfresh() {
+    if (table != null) {
+      table.close();
+    }
+    SpillingLongs slots = new SpillingLongs(scratch);
+    table = slots;
+    SpillingLongs prints = taken;
+    // Two longs for each row, and half as many slots again as rows.
+    if (prints == null || !slots.addZeros(SLOT_LONGS * (prints.size() * 3 / 4 + 1))) {
+      return false;
+    }
+    owed = Fiber.inOneGo(prints.size(), () -> owe(slots.contents(), prints.contents()));
+    return true;
+  }
+
+  /** Whether the rows taken from earlier copies are known to fit with those of the present one. */
+  public boolean isBorneOut() {
+    if (owed > 0 && allowed == NO_LIMIT) {
+      return false;
+    }
+    SpillingLongs slots = table;
+    if (slots != null) {
+      requireIntact(Fiber.inOneGo(slots.size(), () -> sum(slots.contents())) == tableSum);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    Stream.of(taken, table).filter(Objects::nonNull).forEach(SpillingLongs::close);
+  }
+
+  private long owe(MemorySegment slots, MemorySegment prints) {
+    long rows = 0;
+    long sum = 0;
+    tableSum = 0;
+    for (long at = 0; at < prints.byteSize(); at += PRINT_BYTES) {
+      long high = prints.get(JAVA_LONG, at);
+      long low = prints.get(JAVA_LONG, at + Long.BYTES);
+      sum += check(high, low, 1);
+      long slot = find(slots, high, low);
+      long count = slots.getAtIndex(JAVA_LONG, slot + 2);
+      // A copy may leave repeats out of a distinct fragment, so each is owed once.
+      if (count == 0 || !fragment.distinct()) {
+        set(slots, slot, high, low, count, Math.max(1, count) + 1);
+        rows++;
+      }
+    }
+    requireIntact(sum == takenSum);
+    return rows;
+  }
+
+  private void set(MemorySegment slots, long slot, long high, long low, long from, long to) {
+    slots.setAtIndex(JAVA_LONG, slot, high);
+    slots.setAtIndex(JAVA_LONG, slot + 1, low);
+    slots.setAtIndex(JAVA_LONG, slot + 2, to);
+    tableSum += check(high, low, to) - check(high, low, from);
+  }
+
+  private static long sum(MemorySegment slots) {
+    long sum = 0;
+    for (long slot = 0; slot < slots.byteSize() / Long.BYTES; slot += SLOT_LONGS) {
+      sum +=
+          check(
+              slots.getAtIndex(JAVA_LONG, slot),
+              slots.getAtIndex(JAVA_LONG, slot + 1),
+              slots.getAtIndex(JAVA_LONG, slot + 2));
+    }
+    return sum;
+  }
+
+  private static long check(long high, long low, long count) {
+    return count == 0 ? 0 : Hashing.xxh3_64().hashLongLongLongToLong(high, low, count);
+  }
+
+  private static void requireIntact(boolean intact) {
+    if (!intact) {
+      throw new HindsightException(
+          ErrorCode.CORRUPT, "the gateway's notes on a long result were damaged");
+    }
+  }
+
+  /**
+   * Marks the rows that are owed or too many, moves the others' fingerprints up, and returns their
+   * length.
+   */
+  private int settle(MemorySegment slots, long[] prints, BitSet unwanted) {
+    int kept = 0;
+    for (int at = 0; at < prints.length; at += 2) {
+      long slot = find(slots, prints[at], prints[at + 1]);
+      long count = slots.getAtIndex(JAVA_LONG, slot + 2);
+      if (count > 1) {
+        set(slots, slot, prints[at], prints[at + 1], count, count - 1);
+        owed--;
+        unwanted.set(at / 2);
+      } else if (kept / 2 == allowed) {
+        unwanted.set(at / 2);
+      } else {
+        prints[kept++] = prints[at];
+        prints[kept++] = prints[at + 1];
+      }
+    }
+    return kept;
+  }
+
+  /** The index of a fingerprint's slot, or of the free one where it belongs. */
+  private static long find(MemorySegment slots, long high, long low) {
+    long longs = slots.byteSize() / Long.BYTES;
+    long slot = SLOT_LONGS * Math.floorMod(high, longs / SLOT_LONGS);
+    while (slots.getAtIndex(JAVA_LONG, slot + 2) != 0
+        && (slots.getAtIndex(JAVA_LONG, slot) != high
+            || slots.getAtIndex(JAVA_LONG, slot + 1) != low)) {
+      slot = (slot + SLOT_LONGS) % longs;
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.hindsight.operators.fragment;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.PlanCodec;
+import java.util.Arrays;
+
+/**
+ * A plan for one shard. It runs on a batch of keys and answers, for each, with solutions.
+ *
+ * @param slots the width of its batches; the last slot numbers the keys
+ * @param items for each counter of its stages, the query's item that it counts
+ * @param parameters the parameters that it reads, which are all that are sent
+ * @param distinct whether repeated solutions may be left out
+ * @param expectedBytes the memory that it is known to need, or 0. A replica with less refuses it
+ *     before reading anything.
+ */
+public record Fragment(
+    Plan plan,
+    int slots,
+    int[] items,
+    int[] parameters,
+    int[] keys,
+    int[] outputs,
+    boolean distinct,
+    long expectedBytes) {
+  static final int MAX_NUMBER = 1 << 20;
+
+  public Fragment(
+      Plan plan,
+      int slots,
+      int[] items,
+      int[] parameters,
+      int[] keys,
+      int[] outputs,
+      boolean distinct) {
+    this(plan, slots, items, parameters, keys, outputs, distinct, 0);
+  }
+
+  /**
+   * The fragment as requests carry it: a 128-bit hash, by which replicas cache it, then its form.
+   */
+  public byte[] toBytes() {
+    Encoder body = PlanCodec.write(new Encoder(), plan);
+    body.number(slots).ints(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
+    if (expectedBytes > 0) {
+      body.number(expectedBytes);
+    }
+    var hash = com.dynatrace.hash4j.hashing.Hashing.xxh3_128().hashBytesTo128Bits(body.toBytes());
+    return new Encoder()
+        .fixed(hash.getMostSignificantBits())
+        .fixed(hash.getLeastSignificantBits())
+        .bytes(body.toBytes())
+        .toBytes();
+  }
+
+  static Fragment read(Decoder in) {
+    Fragment fragment =
+        new Fragment(
+            PlanCodec.read(in),
+            in.below(MAX_NUMBER),
+            in.ints(),
+            in.ints(),
+            in.ints(),
+            in.ints(),
+            in.bool(),
+            in.hasMore() ? in.number() : 0);
+    if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
+      throw Decoder.malformed("a parameter's number");
+    }
+    return fragment;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.hindsight.operators.fragment;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
+ *
+ * <pre>
+ * OPEN   header, fragment, dataset,
+ *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
+ * NEXT   cursor, rows wanted
+ * CLOSE  cursor
+ * </pre>
+ */
+public final class FragmentRequests {
+  enum Kind {
+    OPEN,
+    NEXT,
+    CLOSE
+  }
+
+  private FragmentRequests() {}
+
+  /**
+   * What an OPEN says before its fragment.
+   *
+   * @param quietEntries a pattern with more matches ends the page, and is announced before it is
+   *     read
+   * @param footprint whether to report what the fragment read
+   * @param ofLongQuery whether the query has computed for long, so that its work gives way
+   */
+  public record Header(
+      int shard,
+      long version,
+      long lastCommit,
+      int pageRows,
+      long quietEntries,
+      long millisLeft,
+      long nowMillis,
+      boolean footprint,
+      boolean ofLongQuery) {
+    /** Reads what follows the kind of request. */
+    public static Header read(Decoder in) {
+      return new Header(
+          in.natural(),
+          in.number(),
+          in.number(),
+          in.natural(),
+          in.bool() ? in.number() : Long.MAX_VALUE,
+          in.number(),
+          in.number(),
+          in.bool(),
+          in.bool());
+    }
+
+    /** Writes the kind of request, and then this. */
+    public Encoder write(Encoder out) {
+      out.number(Kind.OPEN.ordinal()).number(shard).number(version).number(lastCommit);
+      out.number(pageRows).bool(quietEntries != Long.MAX_VALUE);
+      if (quietEntries != Long.MAX_VALUE) {
+        out.number(quietEntries);
+      }
+      out.number(Math.max(0, millisLeft)).number(nowMillis);
+      return out.bool(footprint).bool(ofLongQuery);
+    }
+  }
+
+  /** Writes an OPEN up to its key count. */
+  public static void open(
+      Encoder out,
+      Header header,
+      Fragment fragment,
+      byte[] fragmentBytes,
+      Dataset dataset,
+      Run run) {
+    header.write(out);
+    out.raw(fragmentBytes, 0, fragmentBytes.length);
+    writeGraphs(out, dataset.defaultGraphs());
+    writeGraphs(out, dataset.namedGraphs());
+    for (int index : fragment.parameters()) {
+      out.term(run.parameter(index));
+    }
+  }
+
+  public static byte[] next(long cursor, int pageRows) {
+    return new Encoder().number(Kind.NEXT.ordinal()).fixed(cursor).number(pageRows).toBytes();
+  }
+
+  public static byte[] close(long cursor) {
+    return new Encoder().number(Kind.CLOSE.ordinal()).fixed(cursor).toBytes();
+  }
+
+  static Dataset readDataset(Decoder in) {
+    return new Dataset(
+        in.bool() ? in.list(Decoder::term) : null, in.bool() ? in.list(Decoder::term) : null);
+  }
+
+  private static void writeGraphs(Encoder out, @Nullable List<Term> graphs) {
+    out.bool(graphs != null);
+    if (graphs != null) {
+      out.list(graphs, Encoder::term);
+    }
+  }
+}

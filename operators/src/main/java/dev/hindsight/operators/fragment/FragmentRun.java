@@ -1,0 +1,242 @@
+package dev.hindsight.operators.fragment;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.Footprint;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.ShardRun;
+import dev.hindsight.operators.TupleSet;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One fragment at work in a shard. It writes {@link Page}s, and waits between them. */
+final class FragmentRun extends ShardRun {
+  private static final int BATCH_ROWS = 4096;
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
+
+  /** A page leaves after this long, even if empty, so that silence always means a stall. */
+  private static final long PAGE_NANOS = 5_000_000;
+
+  /** A gateway's wish for another page. */
+  record Demand(int rows, CompletableFuture<byte[]> reply) {}
+
+  private final Fragment fragment;
+  private final long expectedBytes;
+  private final Cursors cursors;
+  private final Deadline deadline;
+  private final @Nullable Footprint footprint;
+  private final Encoder body = Encoder.SPARES.borrow();
+  private final Slice slice = new Slice();
+  private TupleSet sentTerms = new TupleSet(1);
+  private @Nullable TupleSet sentRows;
+  private Demand demand;
+  private int rows;
+  private long pageStartNanos = System.nanoTime();
+
+  private long announced;
+  private long reportedProbes;
+  private long reportedEntries;
+  private long reportedPassed;
+
+  FragmentRun(
+      ShardView view,
+      Fragment fragment,
+      Term[] parameters,
+      Dataset dataset,
+      long nowMillis,
+      Deadline deadline,
+      @Nullable Footprint footprint,
+      Cursors cursors,
+      Demand first) {
+    super(
+        view,
+        parameters,
+        dataset,
+        footprint,
+        nowMillis,
+        fragment.items().length,
+        BATCH_ROWS,
+        MEMORY_LIMIT_BYTES);
+    this.fragment = fragment;
+    // The catalog's counts say nothing of a few graphs.
+    expectedBytes = dataset.equals(Dataset.EVERYTHING) ? fragment.expectedBytes() : 0;
+    this.deadline = deadline;
+    this.footprint = footprint;
+    this.cursors = cursors;
+    demand = first;
+  }
+
+  /** Runs to the end, or until the gateway loses interest. */
+  void execute(Operator operator, Decoder keys) {
+    try {
+      reserve(expectedBytes);
+      release(expectedBytes);
+      Batch input = readKeys(keys);
+      if (input.size() > 0) {
+        operator.run(this, input, this::write);
+      }
+      byte[] page = takePage(0);
+      Encoder.SPARES.giveBack(body);
+      releaseStrangers();
+      demand.reply().complete(page);
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      demand.reply().completeExceptionally(HindsightException.of(failure));
+    }
+  }
+
+  @Override
+  protected Deadline deadline() {
+    return deadline;
+  }
+
+  @Override
+  protected void breathe() {
+    if (System.nanoTime() - pageStartNanos > PAGE_NANOS) {
+      turnPage();
+    } else {
+      deadline.check();
+      Fiber.breathe();
+    }
+  }
+
+  @Override
+  protected void announce(long entries) {
+    if (!cursors.isCrowded()) {
+      announced = entries;
+      turnPage();
+    }
+  }
+
+  private Batch readKeys(Decoder in) {
+    int[] keys = fragment.keys();
+    int count = keys.length == 0 ? in.below(2) : in.count();
+    int[][] columns = new int[fragment.slots()][];
+    for (int slot : keys) {
+      columns[slot] = new int[count];
+    }
+    Decoder ahead = in.copy();
+    for (int row = 0; row < count; row++) {
+      if (row % WARMED == 0) {
+        warmFinds(ahead, Math.min(WARMED, count - row) * keys.length);
+      }
+      for (int slot : keys) {
+        in.slice(slice);
+        columns[slot][row] =
+            slice.length() == 0 ? UNBOUND : intern(slice.array(), slice.offset(), slice.length());
+      }
+    }
+    int[] numbers = new int[count];
+    Arrays.setAll(numbers, row -> row);
+    columns[fragment.slots() - 1] = numbers;
+    return new Batch(columns, count);
+  }
+
+  private void warmFinds(Decoder terms, int count) {
+    if (count >= MIN_WARMED) {
+      long[] hashes = new long[count];
+      for (int i = 0; i < count; i++) {
+        hashes[i] = terms.slice(slice).hash();
+      }
+      view().warmFinds(hashes, count);
+    }
+  }
+
+  private boolean write(Batch batch) {
+    int[] outputs = fragment.outputs();
+    int[][] columns = new int[outputs.length + 1][];
+    System.arraycopy(batch.columns(outputs), 0, columns, 1, outputs.length);
+    // A plan with no keys may group or sort, which drops the number of its one input row.
+    columns[0] =
+        fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
+    int[][] cell = new int[1][];
+    sentTerms.expect(batch.size() * outputs.length);
+    for (int row = 0; row < batch.size(); row++) {
+      if (row % WARMED == 0) {
+        willRead(batch, outputs, row);
+      }
+      if (fragment.distinct() && isRepeat(columns, row)) {
+        continue;
+      }
+      if (rows >= demand.rows() || body.size() >= PAGE_BYTES) {
+        turnPage();
+      }
+      body.number(columns[0][row]);
+      for (int i = 1; i < columns.length; i++) {
+        cell[0] = columns[i];
+        writeCell(cell, row);
+      }
+      rows++;
+      spend(4L * outputs.length);
+    }
+    return true;
+  }
+
+  private boolean isRepeat(int[][] columns, int row) {
+    if (sentRows == null || sentRows.size() == MAX_DEDUPLICATED_ROWS) {
+      sentRows = new TupleSet(columns.length).expect(columns[0].length);
+    }
+    return !sentRows.addIfNew(columns, row);
+  }
+
+  private void writeCell(int[][] column, int row) {
+    int id = column[0][row];
+    if (id == UNBOUND) {
+      body.number(Page.UNBOUND);
+      return;
+    }
+    int fresh = sentTerms.size();
+    int number = sentTerms.add(column, row);
+    if (number == fresh) {
+      read(id, slice);
+      body.number(Page.NEW_TERM).slice(slice);
+    } else {
+      body.number((long) Page.FIRST_REFERENCE + number);
+    }
+  }
+
+  private void turnPage() {
+    CompletableFuture<Demand> next = new CompletableFuture<>();
+    long cursor = cursors.park(next, deadline);
+    demand.reply().complete(takePage(cursor));
+    sentTerms = new TupleSet(1);
+    body.clear();
+    rows = 0;
+    demand = Fiber.await(next);
+    pageStartNanos = System.nanoTime();
+  }
+
+  private byte[] takePage(long cursor) {
+    Encoder out = new Encoder(64).fixed(cursor).number(rows);
+    out.number(probes() - reportedProbes)
+        .number(entries() - reportedEntries)
+        .number(rowsPassed() - reportedPassed)
+        .number(announced);
+    announced = 0;
+    reportedProbes = probes();
+    reportedEntries = entries();
+    reportedPassed = rowsPassed();
+    for (int item = 0; item < rowsIn().length; item++) {
+      if (rowsIn()[item] != 0 || rowsOut()[item] != 0) {
+        out.number(fragment.items()[item] + 1L).number(rowsIn()[item]).number(rowsOut()[item]);
+        rowsIn()[item] = 0;
+        rowsOut()[item] = 0;
+      }
+    }
+    out.number(0).bool(footprint != null && cursor == 0);
+    if (footprint != null && cursor == 0) {
+      footprint.write(out);
+    }
+    return out.followedBy(body);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.hindsight.operators.fragment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.Footprint;
+import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Operators;
+import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the fragments that gateways send, on the shards of this node. */
+public final class FragmentService implements Network.Handler {
+  private static final int CACHED_FRAGMENT_BYTES = 2 << 20;
+  private static final FragmentRequests.Kind[] KINDS = FragmentRequests.Kind.values();
+
+  private record Id(long high, long low) {}
+
+  private record Compiled(Fragment fragment, Operator operator, int parameterCount, int bytes) {}
+
+  private final ShardViews shards;
+  private final Cursors cursors = new Cursors();
+  private final Cache<Id, Compiled> compiled =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHED_FRAGMENT_BYTES)
+          .<Id, Compiled>weigher((_, entry) -> entry.bytes())
+          .build();
+
+  private FragmentService(ShardViews shards) {
+    this.shards = shards;
+  }
+
+  public static FragmentService start(Network network, ShardViews shards) {
+    FragmentService service = new FragmentService(shards);
+    network.serve(Service.FRAGMENT, service);
+    return service;
+  }
+
+  /** How many fragments wait for their gateway to ask for more. */
+  public int openCursors() {
+    return cursors.size();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    try {
+      Decoder in = new Decoder(request);
+      return switch (in.oneOf(KINDS)) {
+        case OPEN -> open(in);
+        case NEXT -> cursors.resume(in.fixed(), Math.max(1, in.natural()));
+        case CLOSE -> {
+          cursors.close(in.fixed());
+          yield CompletableFuture.completedFuture(new byte[0]);
+        }
+      };
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(HindsightException.of(failure));
+    }
+  }
+
+  private CompletableFuture<byte[]> open(Decoder in) {
+    FragmentRequests.Header header = FragmentRequests.Header.read(in);
+    var first = new FragmentRun.Demand(Math.max(1, header.pageRows()), new CompletableFuture<>());
+    Deadline deadline = Deadline.afterMillis(header.millisLeft());
+    Footprint footprint = header.footprint() ? new Footprint() : null;
+    Compiled code = compile(in);
+    Dataset dataset = FragmentRequests.readDataset(in);
+    Term[] parameters = new Term[code.parameterCount()];
+    for (int index : code.fragment().parameters()) {
+      parameters[index] = Term.wrap(in.bytes());
+    }
+    EventExecutor loop = requireNonNull(Fiber.currentLoop(), "requests arrive on an event loop");
+    Fiber.start(
+        loop,
+        () -> {
+          if (header.ofLongQuery()) {
+            Fiber.becomeLong();
+          }
+          try (ShardView view =
+              Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
+            FragmentRun run =
+                new FragmentRun(
+                    view,
+                    code.fragment(),
+                    parameters,
+                    dataset,
+                    header.nowMillis(),
+                    deadline,
+                    footprint,
+                    cursors,
+                    first);
+
+            run.announcePast(header.quietEntries());
+            run.execute(code.operator(), in);
+          } catch (RuntimeException failure) {
+            first.reply().completeExceptionally(HindsightException.of(failure));
+          }
+          return first;
+        });
+    return first.reply();
+  }
+
+  private Compiled compile(Decoder in) {
+    Id id = new Id(in.fixed(), in.fixed());
+    Slice form = in.slice(new Slice());
+    Compiled known = compiled.getIfPresent(id);
+    if (known == null) {
+      Fragment fragment = Fragment.read(new Decoder(form.array(), form.offset(), form.length()));
+      known =
+          new Compiled(
+              fragment,
+              Operators.compile(fragment.plan()),
+              Arrays.stream(fragment.parameters()).max().orElse(-1) + 1,
+              form.length());
+      compiled.put(id, known);
+    }
+    return known;
+  }
+}

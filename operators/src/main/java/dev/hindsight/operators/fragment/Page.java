@@ -1,0 +1,184 @@
+package dev.hindsight.operators.fragment;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Footprint;
+import dev.hindsight.operators.Run;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's answer: the next rows of a fragment, and the work done since the last page.
+ *
+ * <pre>
+ * cursor (0 after the last page), rows, probes, entries, rows passed, entries announced,
+ * (item + 1, rows in, rows out)* 0, whether a footprint follows (only on the last page),
+ * for each row: its key's number, and for each output 0 (unbound), 1 and a term, or 2 + the
+ * number of a term that came earlier in the page
+ * </pre>
+ */
+public final class Page {
+  static final int UNBOUND = 0;
+  static final int NEW_TERM = 1;
+  static final int FIRST_REFERENCE = 2;
+  private static final int ROWS_PER_BREATH = 1024;
+
+  private final Decoder in;
+  private final long cursor;
+  private final int rows;
+  private final long probes;
+  private final long entries;
+  private final long passed;
+  private final long announced;
+  private @Nullable BitSet dropped;
+
+  public Page(byte[] reply) {
+    in = new Decoder(reply);
+    cursor = in.fixed();
+    rows = in.count();
+    probes = in.number();
+    entries = in.number();
+    passed = in.number();
+    announced = in.number();
+  }
+
+  public boolean isLast() {
+    return cursor == 0;
+  }
+
+  public long cursor() {
+    return cursor;
+  }
+
+  public int rows() {
+    return dropped == null ? rows : rows - dropped.cardinality();
+  }
+
+  public long probes() {
+    return probes;
+  }
+
+  public long entries() {
+    return entries;
+  }
+
+  /** About how many index entries the replica will read for one pattern if it goes on, or 0. */
+  public long announced() {
+    return announced;
+  }
+
+  public long passed() {
+    return passed;
+  }
+
+  /**
+   * Reads the rest of the page, once: its counters into the run, its terms into the run's, and its
+   * rows into columns, from an index on.
+   *
+   * @param keys what to write in the first column, for each key of the request
+   */
+  public void read(
+      Run run, int[] keys, int keyCount, int[][] columns, int from, @Nullable Footprint footprint) {
+    for (int item; (item = in.below(run.rowsIn().length + 1)) != 0; ) {
+      run.count(item - 1, in.number(), in.number());
+    }
+    if (in.bool()) {
+      (footprint == null ? new Footprint() : footprint).read(in);
+    }
+    if (dropped == null) {
+      readRows(run.terms(), keys, keyCount, columns, from);
+      return;
+    }
+    int[][] all = new int[columns.length][rows];
+    readRows(run.terms(), keys, keyCount, all, 0);
+    int to = from;
+    for (int row = dropped.nextClearBit(0); row < rows; row = dropped.nextClearBit(row + 1), to++) {
+      for (int i = 0; i < columns.length; i++) {
+        columns[i][to] = all[i][row];
+      }
+    }
+  }
+
+  /** Has {@link #rows} and {@link #read} leave some rows out. */
+  void drop(BitSet unwanted) {
+    dropped = unwanted;
+  }
+
+  /** Two longs for each row of an unread page. They depend on nothing but its key and its terms. */
+  long[] fingerprints(Hasher128 hasher, int outputs) {
+    Decoder ahead = in.copy();
+    while (ahead.number() != 0) {
+      ahead.number();
+      ahead.number();
+    }
+    if (ahead.bool()) {
+      new Footprint().read(ahead);
+    }
+    long[] prints = new long[2 * rows];
+    List<HashValue128> seen = new ArrayList<>();
+    HashStream128 stream = hasher.hashStream();
+    Slice slice = new Slice();
+    for (int row = 0; row < rows; row++) {
+      breatheAt(row);
+      stream.reset().putLong(ahead.number());
+      for (int i = 0; i < outputs; i++) {
+        int cell = ahead.below(FIRST_REFERENCE + seen.size());
+        if (cell == NEW_TERM) {
+          ahead.termSlice(slice);
+          seen.add(hasher.hashBytesTo128Bits(slice.array(), slice.offset(), slice.length()));
+        }
+        if (cell != UNBOUND) {
+          HashValue128 term = cell == NEW_TERM ? seen.getLast() : seen.get(cell - FIRST_REFERENCE);
+          stream
+              .putInt(i)
+              .putLong(term.getMostSignificantBits())
+              .putLong(term.getLeastSignificantBits());
+        }
+      }
+      HashValue128 print = stream.get();
+      prints[2 * row] = print.getMostSignificantBits();
+      prints[2 * row + 1] = print.getLeastSignificantBits();
+    }
+    return prints;
+  }
+
+  private static void breatheAt(int row) {
+    if (row % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
+      Fiber.breathe();
+    }
+  }
+
+  private void readRows(Terms terms, int[] keys, int keyCount, int[][] columns, int from) {
+    Slice slice = new Slice();
+    int[] seen = new int[Math.min(64, rows * (columns.length - 1))];
+    int seenCount = 0;
+    for (int row = from; row < from + rows; row++) {
+      breatheAt(row - from);
+      columns[0][row] = keys[in.below(keyCount)];
+      for (int i = 1; i < columns.length; i++) {
+        int cell = in.below(FIRST_REFERENCE + seenCount);
+        if (cell == NEW_TERM) {
+          in.termSlice(slice);
+          if (seenCount == seen.length) {
+            seen = Arrays.copyOf(seen, 4 * seenCount);
+          }
+          seen[seenCount] = terms.intern(slice.array(), slice.offset(), slice.length());
+          columns[i][row] = seen[seenCount++];
+        } else {
+          columns[i][row] = cell == UNBOUND ? Terms.UNBOUND : seen[cell - FIRST_REFERENCE];
+        }
+      }
+    }
+    if (in.hasMore()) {
+      throw Decoder.malformed("bytes follow a page's rows");
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.functions.Evaluator;
+import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.Plan;
+import java.util.List;
+
+/** What a subquery's modifiers ask of the rows below them. */
+final class SubqueryModifiers {
+  private static final long MAX_ROWS_HELD_IN_SHARD = 100_000;
+
+  private SubqueryModifiers() {}
+
+  static List<Expression> expressions(Algebra modifier) {
+    return modifier.expressions();
+  }
+
+  static boolean areDeterministic(List<Algebra> modifiers) {
+    return modifiers.stream()
+        .flatMap(modifier -> modifier.expressions().stream())
+        .allMatch(Evaluator::isDeterministic);
+  }
+
+  /** Whether they hold every row that they give, and no LIMIT bounds those. Only gateways spill. */
+  static boolean mayNeedDisk(List<Algebra> modifiers) {
+    for (Algebra modifier : modifiers) {
+      if (modifier instanceof Algebra.Window(_, long offset, long limit)
+          && Math.max(offset, limit) <= MAX_ROWS_HELD_IN_SHARD) {
+        return false;
+      }
+      if (modifier instanceof Algebra.Distinct || modifier instanceof Algebra.Order) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The demand on a modifier's input, given that on its output. */
+  static RowDemand below(Algebra modifier, RowDemand above) {
+    Slots read = new Variables.Analysis().mentioned(expressions(modifier));
+    return switch (modifier) {
+      case Algebra.Window(_, long offset, long limit) ->
+          new RowDemand(
+              above.live(),
+              offset == 0 && limit == 1,
+              limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit,
+              above.forgets());
+      case Algebra.Distinct(Algebra.Project(_, var slots)) ->
+          new RowDemand(Slots.of(slots), true, above.rows(), above.forgets());
+      case Algebra.Project(_, var slots) ->
+          new RowDemand(
+              above.live().and(Slots.of(slots)), above.distinct(), above.rows(), above.forgets());
+      case Algebra.Order _ ->
+          new RowDemand(above.live().plus(read), above.distinct(), Long.MAX_VALUE, above.forgets());
+      case Algebra.Group(_, var keys, var aggregates) ->
+          new RowDemand(
+              Slots.of(keys).plus(read),
+              aggregates.stream().allMatch(SubqueryModifiers::ignoresRepeats),
+              Long.MAX_VALUE,
+              above.forgets());
+      default -> throw new IllegalArgumentException("not a modifier: " + modifier);
+    };
+  }
+
+  /** The plan of a modifier. It makes at least the first {@code needed} rows. */
+  static Plan apply(Algebra modifier, Plan input, long needed) {
+    return switch (modifier) {
+      case Algebra.Window(_, long offset, long limit) -> new Plan.Window(input, offset, limit);
+      case Algebra.Distinct(Algebra.Project(_, var slots)) ->
+          new Plan.Distinct(input, Slots.of(slots).toArray());
+      case Algebra.Order(_, var keys) -> new Plan.Order(input, keys, needed);
+      case Algebra.Group(_, var keys, var aggregates) ->
+          new Plan.Group(input, Slots.of(keys).toArray(), aggregates);
+      default -> input;
+    };
+  }
+
+  /** The same, for where the rows' reader holds no terms. A modifier that holds rows may spill. */
+  static Plan spilling(Plan modifier) {
+    return modifier instanceof Plan.Group
+            || modifier instanceof Plan.Order
+            || modifier instanceof Plan.Distinct
+        ? new Plan.External(Operators.spilling(modifier))
+        : modifier;
+  }
+
+  private static boolean ignoresRepeats(Aggregate aggregate) {
+    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic)
+        && (aggregate.distinct()
+            || switch (aggregate.kind()) {
+              case MIN, MAX, SAMPLE -> true;
+              default -> false;
+            });
+  }
+}

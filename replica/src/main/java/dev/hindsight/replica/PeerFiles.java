@@ -1,0 +1,47 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.LongFunction;
+
+/** Blocking requests to other replicas, for moving files. */
+final class PeerFiles {
+  private static final long ANSWER_MILLIS = 30_000;
+
+  private final Network network;
+  private volatile boolean stopped;
+
+  PeerFiles(Network network) {
+    this.network = network;
+  }
+
+  boolean isSelf(String node) {
+    return node.equals(network.self());
+  }
+
+  byte[] ask(String node, int shard, ReplicaRequest request) {
+    if (stopped) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
+    }
+    return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), ANSWER_MILLIS));
+  }
+
+  /** Fills a new file from the answers to a request for each offset. The caller checks it. */
+  void download(
+      String node, int shard, LongFunction<ReplicaRequest> chunkAt, long length, Path target)
+      throws IOException {
+    SegmentFile.download(offset -> ask(node, shard, chunkAt.apply(offset)), length, target);
+  }
+
+  /** Makes running downloads fail at their next chunk. */
+  void stop() {
+    stopped = true;
+  }
+}

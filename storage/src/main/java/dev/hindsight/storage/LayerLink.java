@@ -1,0 +1,226 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Tables.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates between a layer's ordinals and the ids of a {@link TermNumbering}. The link of a
+ * growing delta is extended by one thread; readers may see some of the newer terms, which none of
+ * their rows use. Whoever makes a link is its one holder, and its tables last until the last lets
+ * go.
+ */
+final class LayerLink {
+  private static final int SLOTS_PER_FILTER_WORD = 4;
+
+  /** A look-up misses the cache, and costs about as much as reading so many terms in order. */
+  private static final int WALKED_PER_LOOK_UP = 2;
+
+  /** The same where it mostly misses the cache of pages too, twice. */
+  private static final int WALKED_PER_PAGED_LOOK_UP = 16;
+
+  /** The number of terms in all earlier layers. */
+  final int base;
+
+  private final int capacity;
+  private final Tables tables = new Tables();
+  private final AtomicInteger holders = new AtomicInteger(1);
+
+  /** By ordinal. Empty when the base is 0, because ids are then ordinals. */
+  private final Ints ids;
+
+  /** The ordinals of terms that earlier layers have too, hashed by id. */
+  private Ints shared;
+
+  /** A bit for each such id, modulo the length. It is small enough to stay in the cache. */
+  private Ints filter;
+
+  private int linked;
+
+  private LayerLink(int base, int capacity) {
+    this.base = base;
+    this.capacity = capacity;
+    ids = tables.ints(base == 0 ? 0 : capacity + 1);
+    shared = tables.ints(1);
+    filter = shared;
+  }
+
+  /**
+   * @param capacity the most terms that the layer will ever have
+   */
+  static LayerLink of(TermNumbering below, Layer layer, int capacity) {
+    LayerLink link = new LayerLink(below.idCount(), capacity);
+    try {
+      if (link.base != 0) {
+        link.resolve(below, layer);
+        link.beginIndex(layer.termCount());
+      }
+      return link;
+    } catch (RuntimeException | Error failure) {
+      link.release();
+      throw failure;
+    }
+  }
+
+  /**
+   * Links segments that follow some layer, by merging dictionaries. One by one, each term would be
+   * looked up in all earlier ones.
+   */
+  static List<LayerLink> ofRun(TermNumbering below, List<Segment> segments) {
+    List<LayerLink> links = new ArrayList<>();
+    try {
+      int base = below.idCount();
+      for (Segment segment : segments) {
+        links.add(new LayerLink(base, segment.termCount()));
+        base = Math.addExact(base, segment.termCount());
+      }
+      resolve(below, segments, links);
+      links.forEach(link -> link.beginIndex(link.capacity));
+      return links;
+    } catch (RuntimeException | Error failure) {
+      links.forEach(LayerLink::release);
+      throw failure;
+    }
+  }
+
+  /** Earlier segments join the merge, unless they are so large that looking up is quicker. */
+  private static void resolve(TermNumbering below, List<Segment> segments, List<LayerLink> links) {
+    long terms = segments.stream().mapToLong(Segment::termCount).sum();
+    List<Segment> walked = new ArrayList<>();
+    List<Layer> searched = new ArrayList<>();
+    for (Layer layer : below.list()) {
+      if (layer instanceof Segment segment
+          && segment.termCount()
+              <= terms * (segment.isPaged() ? WALKED_PER_PAGED_LOOK_UP : WALKED_PER_LOOK_UP)) {
+        walked.add(segment);
+      } else {
+        searched.add(layer);
+      }
+    }
+    LayerLink[] walkedLinks = walked.stream().map(below::linkOf).toArray(LayerLink[]::new);
+    LayerLink[] searchedLinks = searched.stream().map(below::linkOf).toArray(LayerLink[]::new);
+    walked.addAll(segments);
+    Slice scratch = new Slice();
+    int id = 0;
+    for (TermUnion union = new TermUnion(walked); union.advance(); ) {
+      if (union.segment < walkedLinks.length) {
+        id = walkedLinks[union.segment].id(union.ordinal);
+        continue;
+      }
+      LayerLink link = links.get(union.segment - walkedLinks.length);
+      if (union.isNew) {
+        id = link.base + union.ordinal;
+        for (int i = 0; i < searchedLinks.length && id > link.base; i++) {
+          int ordinal =
+              searched
+                  .get(i)
+                  .find(union.term.hash(), union.term.array(), 0, union.term.length(), scratch);
+          id = ordinal == 0 ? id : searchedLinks[i].id(ordinal);
+        }
+      }
+      link.ids.set(union.ordinal, id);
+    }
+  }
+
+  void retain() {
+    holders.incrementAndGet();
+  }
+
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      tables.close();
+    }
+  }
+
+  /** Takes in the terms that a delta has gained. */
+  void extend(TermNumbering below, Layer layer) {
+    if (base != 0) {
+      resolve(below, layer);
+      index(layer.termCount());
+    }
+  }
+
+  int id(int ordinal) {
+    return base == 0 ? ordinal : ids.get(ordinal);
+  }
+
+  /** The ordinal of a term. If the layer lacks it, 0, or for a delta one that no row uses. */
+  int ordinal(int id) {
+    if (id > base) {
+      return id - base <= capacity ? id - base : 0;
+    }
+    if (!mayHave(id)) {
+      return 0;
+    }
+    for (int bucket = firstBucket(id); ; bucket = nextBucket(bucket)) {
+      int ordinal = shared.get(bucket);
+      if (ordinal == 0 || ids.get(ordinal) == id) {
+        return ordinal;
+      }
+    }
+  }
+
+  /** False only if the layer lacks the term. */
+  boolean mayHave(int id) {
+    return id > base || (filter.get(filterWord(id)) & (1 << id)) != 0;
+  }
+
+  /** Turns part of a column of ordinals into ids. */
+  void translate(int @Nullable [] column, int from, int to) {
+    if (column != null && base != 0) {
+      for (int i = from; i < to; i++) {
+        column[i] = ids.get(column[i]);
+      }
+    }
+  }
+
+  private void resolve(TermNumbering below, Layer layer) {
+    Slice term = new Slice();
+    Slice scratch = new Slice();
+    for (int ordinal = linked + 1; ordinal <= layer.termCount(); ordinal++) {
+      layer.read(ordinal, term);
+      int id = below.find(term.array(), term.offset(), term.length(), scratch);
+      ids.set(ordinal, id == 0 ? Math.addExact(base, ordinal) : id);
+    }
+  }
+
+  private void beginIndex(int termCount) {
+    int most = capacity - termCount;
+    for (int ordinal = 1; ordinal <= termCount; ordinal++) {
+      most += ids.get(ordinal) <= base ? 1 : 0;
+    }
+    shared = tables.ints(Math.addExact(most, most / 2 + 1));
+    filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
+    index(termCount);
+  }
+
+  private void index(int termCount) {
+    for (; linked < termCount; linked++) {
+      int id = ids.get(linked + 1);
+      if (id <= base) {
+        int bucket = firstBucket(id);
+        while (shared.get(bucket) != 0) {
+          bucket = nextBucket(bucket);
+        }
+        shared.set(bucket, linked + 1);
+        filter.set(filterWord(id), filter.get(filterWord(id)) | 1 << id);
+      }
+    }
+  }
+
+  private int filterWord(int id) {
+    return (id / Integer.SIZE) & (filter.length - 1);
+  }
+
+  private int firstBucket(int id) {
+    return (int)
+        ((((id * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE) * shared.length) >>> Integer.SIZE);
+  }
+
+  private int nextBucket(int bucket) {
+    return bucket + 1 == shared.length ? 0 : bucket + 1;
+  }
+}

@@ -1,0 +1,437 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.storage.LoadStatistics;
+import dev.hindsight.storage.SegmentBuilder;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.Timers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic write of any number of quads. Threads add quads through feeds of their own; segments
+ * are built and sent to replicas meanwhile; nothing shows until {@link #commit}.
+ *
+ * <p>A load takes its write id only when it commits, so it may run for as long as it likes.
+ */
+public final class BulkLoad {
+  private static final int BLOCK_BYTES = 128 << 10;
+  private static final int FEED_BYTES = 2 << 20;
+
+  /** What a builder needs for each quad of usual data. Longer terms make more segments of a run. */
+  private static final int BUILDER_BYTES_PER_QUAD = 128;
+
+  private static final long KEEP_ALIVE_MILLIS = 10_000;
+
+  /** A replica that has all files by the commit applies it without delay. */
+  private static final long STRAGGLER_MILLIS = 2_000;
+
+  private static final long COMMIT_PATIENCE_MILLIS = 60_000;
+
+  /** A voter answers once it has fetched and prepared the files, after any loads before them. */
+  private static final long PREPARING_MILLIS = 1_800_000;
+
+  /** The inserts, or the deletes, of one shard. Guarded by itself. */
+  private static final class Lane {
+    final Shard shard;
+    final boolean deleting;
+    final List<SegmentFile> files = new ArrayList<>();
+
+    @Nullable SpilledQuads run;
+
+    Lane(Shard shard, boolean deleting) {
+      this.shard = shard;
+      this.deleting = deleting;
+    }
+  }
+
+  private record LaneKey(int shard, boolean deleting) {}
+
+  private final LoadWorkshop workshop;
+  private final Committer committer;
+  private final Layout layout;
+  private final Write rest;
+  private final Homes homes;
+  private final LoadLimits limits;
+  private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
+  private final Path folder;
+  private final Uploads uploads;
+  private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
+  private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger runs = new AtomicInteger();
+  private final AtomicInteger openFeeds = new AtomicInteger();
+  private final AtomicBoolean ending = new AtomicBoolean();
+  private final AtomicReference<@Nullable HindsightException> failure = new AtomicReference<>();
+  private volatile boolean over;
+  private volatile @Nullable Consumer<SplitWrite> finished;
+
+  BulkLoad(LoadWorkshop workshop, Committer committer, Catalog catalog, Write rest) {
+    long id = ThreadLocalRandom.current().nextLong();
+    this.workshop = workshop;
+    this.committer = committer;
+    this.rest = rest;
+    layout = catalog.layout();
+    homes = new Homes(catalog, rest);
+    limits = new LoadLimits(catalog);
+    uploads = new Uploads(workshop.network(), workshop.waiters(), layout, id);
+    folder = workshop.enter(this, id);
+    keepAlive();
+  }
+
+  /** A new feed of quads to insert. */
+  public Feed inserter() {
+    return new Feed(false);
+  }
+
+  /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
+  public void insertKept(Shard shard, long version, long lastCommit, Runnable check) {
+    try (Feed feed = inserter()) {
+      new KeptReader(workshop.network(), shard, version, lastCommit, check).readInto(feed);
+    }
+  }
+
+  /** A new feed of quads to delete. Deletes take effect before inserts. */
+  public Feed deleter() {
+    return new Feed(true);
+  }
+
+  /**
+   * Takes quads from one thread, which it blocks while the builders are behind: never use it on an
+   * event loop. Once the load has failed or was aborted, its methods throw the cause.
+   */
+  public final class Feed implements AutoCloseable {
+    private final boolean deleting;
+    private final SpilledQuads.@Nullable Block[] blocks =
+        new SpilledQuads.Block[layout.shards().size()];
+    private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+
+    /** By store, the predicates that the limits have heard of. */
+    private final @Nullable TermTable[] predicates = new TermTable[layout.stores().size()];
+
+    private byte[] lastGraph = {};
+    private int lastStore;
+    private int heldBytes;
+    private boolean closed;
+
+    private Feed(boolean deleting) {
+      this.deleting = deleting;
+      openFeeds.incrementAndGet();
+    }
+
+    public void add(Quad quad) {
+      add(
+          terms[0].set(quad.subject()),
+          terms[1].set(quad.predicate()),
+          terms[2].set(quad.object()),
+          terms[3].set(quad.graph()));
+    }
+
+    /** Copies a quad of encoded terms. */
+    public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
+      if (!Arrays.equals(
+          lastGraph, 0, lastGraph.length, graph.array(), graph.offset(), graph.end())) {
+        enter(graph.toTerm());
+      }
+      if (lastStore == Homes.NONE) {
+        return;
+      }
+      count(predicate);
+      List<Shard> shards = layout.shardsOf(lastStore);
+      int shard =
+          (shards.size() == 1 ? shards.getFirst() : layout.shardFor(lastStore, subject.hash()))
+              .id();
+      SpilledQuads.Block block = blocks[shard];
+      if (block == null) {
+        block = new SpilledQuads.Block();
+        blocks[shard] = block;
+      }
+      heldBytes -= block.size();
+      block.add(subject, predicate, object, graph);
+      if (block.size() >= BLOCK_BYTES) {
+        spill(shard, deleting, block);
+      }
+      heldBytes += block.size();
+      if (heldBytes >= FEED_BYTES) {
+        spillAll();
+      }
+    }
+
+    private void count(Slice predicate) {
+      TermTable known = predicates[lastStore];
+      if (known == null) {
+        known = new TermTable();
+        predicates[lastStore] = known;
+      }
+      int before = known.size();
+      if (known.intern(predicate.array(), predicate.offset(), predicate.length()) > before) {
+        limits.predicate(lastStore, predicate.toTerm(), deleting);
+      }
+    }
+
+    private void enter(Term graph) {
+      lastStore = deleting ? homes.existing(graph) : homes.forInsert(graph);
+      lastGraph = graph.bytes();
+      if (lastStore == Homes.NONE) {
+        homeless.add(graph);
+      } else if (!deleting) {
+        limits.graph(graph);
+      }
+    }
+
+    private void spillAll() {
+      for (int shard = 0; shard < blocks.length; shard++) {
+        SpilledQuads.Block block = blocks[shard];
+        blocks[shard] = null;
+        if (block != null && block.size() > 0) {
+          spill(shard, deleting, block);
+        }
+      }
+      heldBytes = 0;
+    }
+
+    /** Passes on what is still buffered. Every feed must be closed before the commit. */
+    @Override
+    public void close() {
+      if (!closed && failure.get() == null) {
+        spillAll();
+        closed = true;
+        openFeeds.decrementAndGet();
+      }
+    }
+  }
+
+  private void spill(int shard, boolean deleting, SpilledQuads.Block block) {
+    check();
+    Lane lane =
+        lanes.computeIfAbsent(
+            new LaneKey(shard, deleting), _ -> new Lane(layout.shard(shard), deleting));
+    SpilledQuads full = null;
+    try {
+      synchronized (lane) {
+        SpilledQuads run = lane.run;
+        if (run == null) {
+          run =
+              new SpilledQuads(
+                  Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()));
+          lane.run = run;
+        }
+        run.append(block);
+        if (run.quads() >= workshop.builderBytes() / BUILDER_BYTES_PER_QUAD) {
+          full = run;
+          lane.run = null;
+        }
+      }
+    } catch (IOException cause) {
+      fail(cause);
+    }
+    check();
+    if (full != null) {
+      process(lane, full);
+    }
+  }
+
+  private void process(Lane lane, SpilledQuads run) {
+    CompletableFuture<Void> done =
+        workshop
+            .process(() -> build(run), built -> ship(lane, built))
+            .exceptionally(
+                cause -> {
+                  fail(cause);
+                  return null;
+                });
+    building.removeIf(CompletableFuture::isDone);
+    building.add(done);
+  }
+
+  private SegmentBuilder.Built build(SpilledQuads run) {
+    check();
+    try {
+      SegmentBuilder builder = new SegmentBuilder(folder, workshop.builderBytes());
+      run.drainTo(builder);
+      return builder.finish();
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
+  }
+
+  private void ship(Lane lane, SegmentBuilder.Built built) {
+    List<SegmentFile> files = new ArrayList<>();
+    built.files().forEach(path -> files.add(uploads.send(lane.shard, path)));
+    synchronized (lane) {
+      lane.files.addAll(files);
+    }
+    statistics.compute(
+        new LoadContents.Side(lane.shard.store(), lane.deleting),
+        (_, known) ->
+            (known == null ? built.statistics() : known.plus(built.statistics()))
+                .detailing(LoadContents.DETAILED_PREDICATES));
+  }
+
+  /**
+   * Builds and sends what is left, commits, and gives the version. It does not block. It fails like
+   * {@link Writer#write}, and cleans up either way.
+   */
+  public CompletableFuture<Long> commit() {
+    return commit(rest, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The write
+   * replaces the one that the load began with, and must give graphs the same homes. So its key can
+   * cover the content. If it has reads and fails as {@code CONFLICT}, the load stays open, to be
+   * committed again or aborted.
+   */
+  public CompletableFuture<Long> commit(Write last, long limitMillis) {
+    long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
+    uploads.insistUntil(endMillis);
+    if (!ending.compareAndSet(false, true)) {
+      return CompletableFuture.failedFuture(
+          Objects.requireNonNullElseGet(
+              failure.get(), () -> new IllegalStateException("the load was already committed")));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> {
+              finished = finished == null ? finish() : finished;
+              return finished;
+            },
+            workshop.waiters())
+        .exceptionally(
+            cause -> {
+              throw Committer.notApplied(cause);
+            })
+        .thenCompose(
+            addition ->
+                committer.commit(
+                    last,
+                    addition,
+                    Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    workshop.waiters()))
+        .whenComplete(
+            (_, cause) -> {
+              ErrorCode code = cause == null ? null : HindsightException.of(cause).code();
+              if (code == ErrorCode.CONFLICT && last.reads() != null) {
+                ending.set(false);
+              } else {
+                cleanUp(code != null && code != ErrorCode.WRITE_OUTCOME_UNKNOWN);
+              }
+            });
+  }
+
+  private Consumer<SplitWrite> finish() {
+    check();
+    if (openFeeds.get() != 0) {
+      throw new IllegalStateException("a feed was not closed");
+    }
+    for (Lane lane : lanes.values()) {
+      if (lane.run != null) {
+        process(lane, lane.run);
+      }
+    }
+    awaitBuilders();
+    check();
+    uploads.settled().completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
+    LoadContents contents = new LoadContents(statistics);
+    declare(contents);
+    return split -> {
+      lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
+      split.describe(contents::describe);
+      homeless.forEach(split::requireHomeless);
+      split.bulk();
+    };
+  }
+
+  private void declare(LoadContents contents) {
+    var declarations = contents.declarations(committer.known());
+    for (Consumer<CommitRecordBuilder> names : declarations) {
+      committer
+          .commit(
+              Write.EMPTY,
+              split -> split.describe((_, record) -> names.accept(record)),
+              COMMIT_PATIENCE_MILLIS,
+              COMMIT_PATIENCE_MILLIS,
+              workshop.waiters())
+          .join();
+    }
+    if (!declarations.isEmpty()) {
+      // On an older catalog, the load's own record would list them all again.
+      committer.snapshot().join();
+    }
+  }
+
+  /** Ends the load without a trace. It does not block, and does nothing after {@link #commit}. */
+  public void abort() {
+    if (ending.compareAndSet(false, true)) {
+      fail(new HindsightException(ErrorCode.CANCELLED, "the load was aborted"));
+      cleanUp(true);
+    }
+  }
+
+  private void cleanUp(boolean neverCommits) {
+    over = true;
+    workshop
+        .waiters()
+        .execute(
+            () -> {
+              if (neverCommits) {
+                uploads.stop();
+              }
+              awaitBuilders();
+              uploads.settled().join();
+              if (neverCommits) {
+                uploads.tell(false);
+              }
+              Uploads.delete(folder);
+              workshop.leave(this);
+            });
+  }
+
+  private void awaitBuilders() {
+    List.copyOf(building).forEach(CompletableFuture::join);
+  }
+
+  private void keepAlive() {
+    if (!over) {
+      uploads.tell(true);
+      Timers.SYSTEM.after(KEEP_ALIVE_MILLIS, this::keepAlive);
+    }
+  }
+
+  private void fail(Throwable cause) {
+    failure.compareAndSet(null, Committer.notApplied(cause));
+  }
+
+  private void check() {
+    HindsightException cause = failure.get();
+    if (cause != null) {
+      throw cause;
+    }
+  }
+}

@@ -1,0 +1,443 @@
+package dev.hindsight.writer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.Timers;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages and commits writes. It does no I/O of its own, so a simulation can drive it.
+ *
+ * <pre>
+ * split --> stage --> commit --> announce, confirm, acknowledge
+ *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
+ *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
+ * </pre>
+ *
+ * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
+ * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
+ * nothing, and offers it the same commit again.
+ */
+public final class Committer {
+  private static final long PATIENCE_MILLIS = 3_000;
+  private static final long ANSWER_MILLIS = 10_000;
+  private static final long LOAD_APPLYING_MILLIS = 60_000;
+  private static final long LAST_BACK_OFF_MILLIS = 200;
+
+  /** A catalog older than this is refreshed in the background, to learn of new followers. */
+  private static final long REFRESH_MILLIS = 1_000;
+
+  /** A catalog older than this may give ids that are near the ledger's floor. */
+  private static final long TOO_OLD_MILLIS = 5_000;
+
+  private final Network network;
+  private final LedgerClient ledger;
+  private final Timers timers;
+  private final CopyHolders copies;
+  private final long origin;
+  private final AtomicLong sequence = new AtomicLong();
+  private final Laggards laggards = new Laggards();
+  private final WritePacing patience;
+  private final WritesInFlight admission = new WritesInFlight();
+  private final AtomicBoolean refreshing = new AtomicBoolean();
+  private volatile long refreshedMillis;
+
+  /** The origin must be random. */
+  public Committer(Network network, LedgerClient ledger, Timers timers, long origin) {
+    this(network, ledger, CopyHolders.NONE, timers, origin);
+  }
+
+  Committer(Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
+    this.copies = copies;
+    this.network = network;
+    this.ledger = ledger;
+    this.timers = timers;
+    this.origin = origin;
+    patience = new WritePacing(ledger.isRelayed(), timers.nowMillis());
+    refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;
+  }
+
+  /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
+  public CompletableFuture<Long> commit(Write write) {
+    boolean patient = patience.enter(timers.nowMillis());
+    CompletableFuture<Long> result =
+        start(new Attempt(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient));
+    result.whenComplete((_, _) -> patience.leave(timers.nowMillis()));
+    return result;
+  }
+
+  /**
+   * @param addition may add segments to the write, each time that it is split
+   * @param patienceMillis for how long failed steps are tried again
+   * @param answerMillis how long a replica that is alive may take to stage it. Within that time the
+   *     ledger, too, gets the patience, counted from its first failure
+   * @param splitter where the steps run that take longer for a larger write
+   */
+  CompletableFuture<Long> commit(
+      Write write,
+      Consumer<SplitWrite> addition,
+      long patienceMillis,
+      long answerMillis,
+      Executor splitter) {
+    return start(
+        new Attempt(
+            write,
+            addition,
+            patienceMillis,
+            Math.max(ANSWER_MILLIS, answerMillis),
+            splitter,
+            false));
+  }
+
+  private CompletableFuture<Long> start(Attempt attempt) {
+    long now = timers.nowMillis();
+    Catalog known = ledger.latest();
+    if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
+      attempt.refresh();
+      return attempt.result;
+    }
+    if (now - refreshedMillis >= REFRESH_MILLIS && refreshing.compareAndSet(false, true)) {
+      snapshot().whenComplete((_, _) -> refreshing.set(false));
+    }
+    attempt.splitter.execute(() -> attempt.begin(known, false));
+    return attempt.result;
+  }
+
+  /** The last catalog that this process has seen. Only after a snapshot has been taken. */
+  Catalog known() {
+    return requireNonNull(ledger.latest());
+  }
+
+  CompletableFuture<Catalog> snapshot() {
+    long asked = timers.nowMillis();
+    return ledger
+        .snapshot()
+        .thenApply(
+            catalog -> {
+              refreshedMillis = asked;
+              return catalog;
+            });
+  }
+
+  /**
+   * The version of the write that had this idempotency key, if any, once that can be acknowledged.
+   */
+  CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return ledger
+        .submit(new Command.Recall(idempotencyKey))
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.Duplicate first
+                    ? confirm(first).thenApply(OptionalLong::of)
+                    : CompletableFuture.completedFuture(OptionalLong.empty()));
+  }
+
+  /** The gateway of the first try may have died before it could confirm it. */
+  private CompletableFuture<Long> confirm(Outcome.Duplicate first) {
+    int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
+    return confirm(first.version(), shards, null, ANSWER_MILLIS, false);
+  }
+
+  private CompletableFuture<Long> confirm(
+      long version, int[] shards, @Nullable Layout layout, long answerMillis, boolean patient) {
+    // A voter waits only some seconds for a commit, and may take longer to apply a load.
+    long patienceMillis =
+        answerMillis > ANSWER_MILLIS
+            ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
+            : PATIENCE_MILLIS;
+    Majorities.Limits limits =
+        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
+    return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(layout);
+  }
+
+  /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
+  static HindsightException notApplied(Throwable failure) {
+    HindsightException cause = HindsightException.of(failure);
+    Throwable told =
+        cause.getCause() instanceof UncheckedIOException disk
+            ? requireNonNull(disk.getCause())
+            : cause;
+    return cause.code().httpStatus() < 500 || cause.code() == ErrorCode.WRITE_NOT_APPLIED
+        ? cause
+        : new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
+  }
+
+  /** One id of a write, once it is staged. */
+  private record Round(Staging staging, Layout layout, Command.Commit command) {}
+
+  /** One write. Its steps follow one another, so it needs no lock. */
+  private final class Attempt {
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+    private final Write write;
+    private final Executor splitter;
+    private final Consumer<SplitWrite> addition;
+    private final long deadlineMillis;
+    private final long answerMillis;
+    private final long patienceMillis;
+    private final boolean patient;
+    private long lastOfferMillis;
+    private boolean admitted;
+    private int rounds;
+
+    Attempt(
+        Write write,
+        Consumer<SplitWrite> addition,
+        long patienceMillis,
+        long answerMillis,
+        Executor splitter,
+        boolean patient) {
+      this.patient = patient;
+      this.answerMillis = answerMillis;
+      this.write = write;
+      this.splitter = splitter;
+      this.addition = addition;
+      this.patienceMillis = patienceMillis;
+      long now = timers.nowMillis();
+      deadlineMillis = now + patienceMillis;
+      // An offer needs time for its answer, so a small write gets no second one.
+      lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
+    }
+
+    /**
+     * The longer an update takes from its reads to its commit, the more often it must run again.
+     */
+    private boolean isPatientBeforeCommit() {
+      return patient && write.reads() == null;
+    }
+
+    /** Repeats a step later, if the ledger certainly did not take it and there is time. */
+    private boolean offersAgain(Throwable failure, Runnable step) {
+      ErrorCode code = HindsightException.of(failure).code();
+      if (code != ErrorCode.LEDGER_UNREACHABLE && code != ErrorCode.STORE_UNREACHABLE) {
+        return false;
+      }
+      long now = timers.nowMillis();
+      lastOfferMillis = Math.min(lastOfferMillis, now + patienceMillis);
+      if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
+        return false;
+      }
+      timers.after(LAST_BACK_OFF_MILLIS, step);
+      return true;
+    }
+
+    void refresh() {
+      snapshot()
+          .whenComplete(
+              (catalog, failure) -> {
+                if (failure == null) {
+                  splitter.execute(() -> begin(catalog, true));
+                } else if (!offersAgain(failure, this::refresh)) {
+                  giveUp(failure);
+                }
+              });
+    }
+
+    void begin(Catalog catalog, boolean fresh) {
+      WriteId id = new WriteId(catalog.version(), origin, sequence.incrementAndGet());
+      SplitWrite split;
+      Staging staging;
+      try {
+        split = new SplitWrite(catalog, write);
+        addition.accept(split);
+        staging =
+            new Staging(
+                network,
+                timers,
+                laggards,
+                split,
+                id,
+                new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
+        admit(catalog.layout(), staging.stores());
+      } catch (RuntimeException failure) {
+        if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
+          refresh();
+        } else {
+          giveUp(failure);
+        }
+        return;
+      }
+
+      List<ShardBatch> carried = split.carried(copies);
+      CompletableFuture<List<Holder>> staged = staging.start();
+      if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
+        CompletableFuture<?> expected = copies.expect(carried);
+        staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
+      }
+      staged
+          .thenApplyAsync(holders -> command(split, id, carried, holders), splitter)
+          .whenComplete(
+              (command, failure) -> {
+                if (failure == null) {
+                  submit(new Round(staging, split.layout(), command));
+                } else {
+                  staging.discard();
+                  retry(HindsightException.of(failure));
+                }
+              });
+    }
+
+    private void admit(Layout layout, long stores) {
+      if (!admitted) {
+        long bytes = write.quadBytes();
+        admission.enter(layout, stores, bytes);
+        admitted = true;
+        result.whenComplete((_, _) -> admission.leave(stores, bytes));
+      }
+    }
+
+    private Command.Commit command(
+        SplitWrite split, WriteId id, List<ShardBatch> carried, List<Holder> holders) {
+      return new Command.Commit(
+          split.record(id).carrying(ShardBatch.encode(carried)),
+          split.layout().epoch(),
+          holders,
+          write.reads(),
+          write.idempotencyKey(),
+          List.copyOf(split.homeless()));
+    }
+
+    private void submit(Round round) {
+      (isPatientBeforeCommit()
+              ? ledger.submitPatiently(round.command)
+              : ledger.submit(round.command))
+          .whenComplete(
+              (outcome, failure) -> {
+                if (failure == null) {
+                  conclude(round, outcome);
+                  return;
+                }
+                if (offersAgain(failure, () -> submit(round))) {
+                  return;
+                }
+                HindsightException cause = HindsightException.of(failure);
+                if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
+                    || cause.code() == ErrorCode.OVERLOADED) {
+                  round.staging.discard();
+                  giveUp(cause);
+                } else {
+                  settle(round, cause);
+                }
+              });
+    }
+
+    /** Makes an unknown outcome known, if the ledger can be reached after all. */
+    private void settle(Round round, HindsightException cause) {
+      ledger
+          .submit(new Command.Abort(round.command.record().id()))
+          .whenComplete(
+              (outcome, _) -> {
+                if (outcome instanceof Outcome.Committed
+                    || (outcome instanceof Outcome.Refused refused
+                        && refused.reason() == Outcome.Reason.ABORTED)) {
+                  conclude(round, outcome);
+                } else {
+                  unknown(cause.getMessage());
+                }
+              });
+    }
+
+    private void conclude(Round round, Outcome outcome) {
+      Staging staging = round.staging;
+      switch (outcome) {
+        case Outcome.Committed commit -> {
+          try {
+            staging.announce(commit);
+          } finally {
+            endWith(
+                confirm(
+                    commit.version(),
+                    round.command.record().shards(),
+                    round.layout,
+                    answerMillis,
+                    patient));
+          }
+        }
+        case Outcome.Duplicate first -> {
+          staging.discard();
+          endWith(confirm(first));
+        }
+        case Outcome.Refused(Outcome.Reason reason, String message) -> {
+          staging.discard();
+          switch (reason) {
+            case READ_CHANGED -> giveUp(new HindsightException(ErrorCode.CONFLICT, message));
+            case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
+            default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
+          }
+        }
+        default -> unknown("the ledger answered " + outcome);
+      }
+    }
+
+    private void retry(HindsightException cause) {
+      // A first refusal may only mean an old catalog, however long it took to come.
+      if (cause.code() == ErrorCode.OVERLOADED
+          || (timers.nowMillis() >= deadlineMillis
+              && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
+        recallOrGiveUp(cause);
+      } else if (rounds++ == 0) {
+        refresh();
+      } else {
+        timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
+      }
+    }
+
+    /** A repeat of a write that has committed needs no store. */
+    private void recallOrGiveUp(HindsightException cause) {
+      if (write.idempotencyKey().isEmpty() || cause.code() == ErrorCode.OVERLOADED) {
+        giveUp(cause);
+        return;
+      }
+      ledger
+          .submit(new Command.Recall(write.idempotencyKey()))
+          .whenComplete(
+              (outcome, _) -> {
+                if (outcome instanceof Outcome.Duplicate first) {
+                  endWith(confirm(first));
+                } else {
+                  giveUp(cause);
+                }
+              });
+    }
+
+    private void endWith(CompletableFuture<Long> confirmed) {
+      confirmed.whenComplete(
+          (version, failure) -> {
+            if (failure == null) {
+              result.complete(version);
+            } else {
+              result.completeExceptionally(failure);
+            }
+          });
+    }
+
+    private void giveUp(Throwable cause) {
+      result.completeExceptionally(notApplied(cause));
+    }
+
+    private void unknown(String why) {
+      result.completeExceptionally(
+          new HindsightException(
+              ErrorCode.WRITE_OUTCOME_UNKNOWN, "the write may or may not be applied: " + why));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Store;
+import dev.hindsight.writer.protocol.ShardBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The gateways that keep serving copies, as a writer sees them. */
+public interface CopyHolders {
+  CopyHolders NONE =
+      new CopyHolders() {
+        @Override
+        public boolean mayCopy(Store store) {
+          return false;
+        }
+
+        @Override
+        public CompletableFuture<?> expect(List<ShardBatch> load) {
+          return CompletableFuture.completedFuture(null);
+        }
+      };
+
+  /** Whether a store's data may leave its replicas, other than in answers. */
+  boolean mayCopy(Store store);
+
+  /**
+   * Lets holders take in a load's files before it commits. The future completes within a bounded
+   * time, and never fails.
+   */
+  CompletableFuture<?> expect(List<ShardBatch> load);
+}

@@ -1,0 +1,89 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Decides which store each graph of one write goes to. Immutable. */
+final class Homes {
+  static final int NONE = -1;
+
+  private final Catalog catalog;
+  private final Map<Term, Integer> assigned = new LinkedHashMap<>();
+  private final int newGraphStore;
+
+  /** Fails as {@code UNKNOWN_STORE} or {@code CONFLICT} if the catalog contradicts the write. */
+  Homes(Catalog catalog, Write write) {
+    this.catalog = catalog;
+    String name = write.newGraphStore();
+    newGraphStore = name == null ? 0 : storeNamed(name);
+    write.homes().forEach(this::assign);
+  }
+
+  private void assign(Term graph, String name) {
+    int store = storeNamed(name);
+    int home = catalog.home(graph);
+    if (home == NONE) {
+      requireUnreserved(graph);
+    } else if (home != store) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "graph %s lives in store %s, not in %s"
+              .formatted(graph, catalog.layout().store(home).name(), name));
+    }
+    assigned.put(graph, store);
+  }
+
+  Map<Term, Integer> assigned() {
+    return assigned;
+  }
+
+  /** The store that may hold quads of the graph, or {@link #NONE}. */
+  int existing(Term graph) {
+    int home = catalog.home(graph);
+    return home == NONE ? assigned.getOrDefault(graph, NONE) : home;
+  }
+
+  int forInsert(Term graph) {
+    int home = existing(graph);
+    if (home != NONE) {
+      return home;
+    }
+    requireUnreserved(graph);
+    if (catalog.layout().stores().isEmpty()) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "the cluster has no store yet");
+    }
+    return newGraphStore;
+  }
+
+  /** Fails if a graph has got another home than the one, or none, that a load took it to have. */
+  static void requireAtMost(Catalog catalog, Term graph, int store) {
+    int home = catalog.home(graph);
+    if (home != NONE && home != store) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "graph %s got its home in store %s during the load; load again"
+              .formatted(graph, catalog.layout().store(home).name()));
+    }
+  }
+
+  /** A store's own graph always has a home, so one without is a misspelt store. */
+  private void requireUnreserved(Term graph) {
+    if (graph.kind() == TermKind.IRI && graph.text().startsWith(Store.GRAPH_PREFIX)) {
+      storeNamed(graph.text().substring(Store.GRAPH_PREFIX.length()));
+    }
+  }
+
+  private int storeNamed(String name) {
+    Store store = catalog.layout().store(name);
+    if (store == null) {
+      throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
+    }
+    return store.id();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.UsualTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Remembers how long staging usually takes, and when each voter last failed to be in time. For any
+ * thread.
+ */
+final class Laggards {
+  private static final long LEAST_PATIENCE_MILLIS = 4;
+  private static final long MOST_PATIENCE_MILLIS = 250;
+
+  private final UsualTime stagingTime = new UsualTime(TimeUnit.MILLISECONDS.toNanos(4));
+  private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();
+  private final AtomicLong lapses = new AtomicLong();
+
+  void staged(long millis) {
+    stagingTime.add(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  /** How long the first voters get before the others are asked too. */
+  long patienceMillis() {
+    return Math.min(
+        MOST_PATIENCE_MILLIS,
+        LEAST_PATIENCE_MILLIS + TimeUnit.NANOSECONDS.toMillis(3 * stagingTime.nanos()));
+  }
+
+  void note(String node) {
+    lastLapse.put(node, lapses.incrementAndGet());
+  }
+
+  /** A shard's voters, those that have gone longest without a lapse first. */
+  List<String> order(Shard shard) {
+    List<String> voters = new ArrayList<>(shard.voters());
+    Collections.rotate(voters, shard.id());
+    Map<String, Long> now = new HashMap<>();
+    voters.forEach(node -> now.put(node, lastLapse.getOrDefault(node, 0L)));
+    voters.sort(Comparator.comparing(now::get));
+    return voters;
+  }
+}

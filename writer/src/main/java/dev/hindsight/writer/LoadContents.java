@@ -1,0 +1,198 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.state.LedgerState;
+import dev.hindsight.storage.LoadStatistics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What a load's segments hold, as the ledger is told of it. No record grows with the load.
+ *
+ * <p>A <em>wide</em> load first declares its new names, in commits that change no data, and its own
+ * record is then vague. Counts are only estimates, so they go to the largest predicates and take a
+ * share of the room that is left. So what one catalog had room for fits into an empty one.
+ */
+final class LoadContents {
+  /** The most predicates whose heaviest terms are worth gathering. */
+  static final int DETAILED_PREDICATES = 1500;
+
+  /** The most bytes of names in one record, which every gateway applies in one go. */
+  static final long LISTED_BYTES = 256 << 10;
+
+  private static final long COUNTS_BYTES = 2 << 20;
+  private static final long HEAVY_TERMS_BYTES = 3 << 20;
+  private static final int BYTES_PER_COUNT = 64;
+  private static final int BYTES_PER_HEAVY_TERM = 16;
+
+  /** The inserts, or the deletes, of one store. */
+  record Side(int store, boolean deleting) {}
+
+  private record Graph(Side side, Term name) {}
+
+  private record Predicate(Side side, Term name, LoadStatistics.PredicateStatistics statistics) {}
+
+  private final List<Graph> graphs = new ArrayList<>();
+
+  /** The largest first. */
+  private final List<Predicate> predicates = new ArrayList<>();
+
+  private final Set<Side> sides;
+  private final boolean wide;
+
+  /** Whether namespaces are left out, since a catalog that is nearly full has no room for them. */
+  private boolean terse;
+
+  LoadContents(Map<Side, LoadStatistics> statistics) {
+    sides = Set.copyOf(statistics.keySet());
+    statistics.forEach(
+        (side, all) -> {
+          all.graphs().forEach(name -> graphs.add(new Graph(side, name)));
+          all.predicates().forEach((name, own) -> predicates.add(new Predicate(side, name, own)));
+        });
+    predicates.sort(Comparator.comparingLong(predicate -> -predicate.statistics.triples()));
+    wide =
+        Stream.concat(graphs.stream().map(Graph::name), predicates.stream().map(Predicate::name))
+                .mapToLong(Catalog::bytes)
+                .sum()
+            > LISTED_BYTES;
+  }
+
+  /** The records that must commit before the load. It refuses a load whose names do not fit. */
+  List<Consumer<CommitRecordBuilder>> declarations(Catalog catalog) {
+    terse = withNames(catalog).contentBytes() - catalog.contentBytes() > LoadLimits.room(catalog);
+    List<Name> names = newNames(catalog);
+    if (terse || graphs.size() + catalog.graphs().size() > LedgerState.MAX_GRAPHS) {
+      Catalog grown = withNames(catalog);
+      LoadLimits.requireRoom(
+          catalog,
+          grown.graphs().size() - catalog.graphs().size(),
+          grown.contentBytes() - catalog.contentBytes());
+    }
+    List<Consumer<CommitRecordBuilder>> records = new ArrayList<>();
+    long bytes = 0;
+    for (int from = 0, to = 0; wide && to < names.size(); ) {
+      bytes += Catalog.bytes(names.get(to++).term);
+      if (bytes >= LISTED_BYTES || to == names.size()) {
+        List<Name> some = names.subList(from, to);
+        records.add(record -> some.forEach(name -> name.declaration.accept(record)));
+        from = to;
+        bytes = 0;
+      }
+    }
+    return records;
+  }
+
+  private record Name(Term term, Consumer<CommitRecordBuilder> declaration) {}
+
+  private Catalog withNames(Catalog catalog) {
+    CommitRecordBuilder record = CommitRecord.builder();
+    newNames(catalog).forEach(name -> name.declaration.accept(record));
+    return catalog.apply(record.build(new WriteId(0, 0, 0)));
+  }
+
+  private List<Name> newNames(Catalog catalog) {
+    List<Name> names = new ArrayList<>();
+    for (Graph graph : graphs) {
+      Homes.requireAtMost(catalog, graph.name, graph.side.store);
+      if (catalog.home(graph.name) == Homes.NONE) {
+        names.add(new Name(graph.name, record -> record.graph(graph.name, graph.side.store)));
+      }
+    }
+    for (Predicate predicate : predicates) {
+      if (!predicate.side.deleting && !isDeclared(catalog.summary(), predicate)) {
+        names.add(new Name(predicate.name, record -> declare(record, predicate)));
+      }
+    }
+    return names;
+  }
+
+  private boolean isDeclared(Summary summary, Predicate predicate) {
+    int store = predicate.side.store;
+    return summary
+            .subjects(store, predicate.name)
+            .containsAll(namespaces(predicate.statistics.subjects(), false))
+        && summary
+            .objects(store, predicate.name)
+            .containsAll(namespaces(predicate.statistics.objects(), false));
+  }
+
+  private void declare(CommitRecordBuilder record, Predicate predicate) {
+    record.declare(
+        predicate.side.store,
+        predicate.name,
+        namespaces(predicate.statistics.subjects(), terse),
+        namespaces(predicate.statistics.objects(), terse));
+  }
+
+  /** Fills in the load's own record, with any name that the catalog still lacks. */
+  void describe(Catalog catalog, CommitRecordBuilder record) {
+    newNames(catalog).forEach(name -> name.declaration.accept(record));
+    if (wide) {
+      sides.forEach(side -> record.vague(side.store));
+    } else {
+      graphs.forEach(graph -> record.graph(graph.name, graph.side.store));
+    }
+    long share = (LedgerState.MAX_CONTENT_BYTES - withNames(catalog).contentBytes()) / 4;
+    long forCounts = Math.min(COUNTS_BYTES, share);
+    long forHeavyTerms = Math.min(HEAVY_TERMS_BYTES, share);
+    for (Predicate predicate : predicates) {
+      forCounts -= Catalog.bytes(predicate.name) + BYTES_PER_COUNT;
+      if (wide && forCounts < 0) {
+        return;
+      }
+      int store = predicate.side.store;
+      var own = predicate.statistics;
+      record.deleteMany(store, predicate.name, predicate.side.deleting ? own.triples() : 0);
+      if (!predicate.side.deleting) {
+        declare(record, predicate);
+        forHeavyTerms -=
+            BYTES_PER_HEAVY_TERM * (heavyTerms(own.subjects()) + heavyTerms(own.objects()));
+        if (forCounts >= 0) {
+          record.load(
+              store,
+              predicate.name,
+              Namespaces.NONE,
+              Namespaces.NONE,
+              new Counts(
+                  own.triples(),
+                  degrees(own.subjects(), forHeavyTerms >= 0),
+                  degrees(own.objects(), forHeavyTerms >= 0)));
+        }
+      }
+    }
+  }
+
+  private static long heavyTerms(dev.hindsight.storage.DegreeList degrees) {
+    return Math.min(Degrees.HEAVIEST, degrees.heaviest().size());
+  }
+
+  private static Namespaces namespaces(dev.hindsight.storage.DegreeList degrees, boolean any) {
+    Set<Integer> namespaces = degrees.namespaces();
+    return namespaces == null || any
+        ? Namespaces.ANY
+        : Namespaces.of(namespaces.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static Degrees degrees(dev.hindsight.storage.DegreeList degrees, boolean withTerms) {
+    Map<Long, Long> heaviest = new HashMap<>();
+    if (withTerms) {
+      degrees.heaviest().forEach(term -> heaviest.put(term.hash(), term.degree()));
+    }
+    return new Degrees(degrees.distinct(), degrees.sumOfSquaredDegrees(), heaviest);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.state.LedgerState;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Refuses a load as soon as it has named more graphs or predicates than there is room for. */
+final class LoadLimits {
+  /** What a predicate takes while its statistics are gathered, with room to spare. */
+  private static final long MOST_PREDICATES = Runtime.getRuntime().maxMemory() / 2048;
+
+  private record Predicate(int store, Term name) {}
+
+  private final Catalog catalog;
+  private final Set<Term> graphs = new HashSet<>();
+  private final Set<Predicate> predicates = new HashSet<>();
+
+  private long newBytes;
+
+  LoadLimits(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  synchronized void graph(Term graph) {
+    if (catalog.home(graph) == Homes.NONE && graphs.add(graph)) {
+
+      newBytes += Catalog.bytes(graph);
+      requireRoom(catalog, graphs.size(), newBytes);
+    }
+  }
+
+  synchronized void predicate(int store, Term name, boolean deleting) {
+    if (predicates.add(new Predicate(store, name))) {
+      if (predicates.size() > MOST_PREDICATES) {
+        throw tooLarge(
+            "the load has over %,d predicates, the most that this gateway has the memory for"
+                .formatted(MOST_PREDICATES));
+      }
+      if (!deleting && catalog.summary().subjects(store, name).isEmpty()) {
+        newBytes += Catalog.bytes(name);
+        requireRoom(catalog, graphs.size(), newBytes);
+      }
+    }
+  }
+
+  /** Refuses what the ledger would refuse. */
+  static void requireRoom(Catalog catalog, long moreGraphs, long moreBytes) {
+    if (moreGraphs > 0 && catalog.graphs().size() + moreGraphs > LedgerState.MAX_GRAPHS) {
+      throw tooLarge(
+          "the load passes the limit of %,d graphs in a cluster".formatted(LedgerState.MAX_GRAPHS));
+    }
+    if (moreBytes > room(catalog)) {
+      throw tooLarge(
+          "the load passes the limit of %d MiB for the names of a cluster's graphs and predicates"
+              .formatted(LedgerState.MAX_CONTENT_BYTES >> 20));
+    }
+  }
+
+  /** By how many bytes the catalog may still grow. */
+  static long room(Catalog catalog) {
+    return Math.max(0, LedgerState.MAX_CONTENT_BYTES - catalog.contentBytes());
+  }
+
+  private static HindsightException tooLarge(String message) {
+    return new HindsightException(ErrorCode.LIMIT_EXCEEDED, message);
+  }
+}

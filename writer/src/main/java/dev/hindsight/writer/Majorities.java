@@ -1,0 +1,191 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.Timers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One request to the voters of each of some shards, until a majority of each has done it.
+ *
+ * <p>A sync is most of what a small write costs, so only some voters are asked at first. The others
+ * are asked if one of those fails or is slow.
+ */
+final class Majorities {
+  private static final long ASK_AGAIN_MILLIS = 100;
+
+  enum Answer {
+    SPARE,
+    AWAITED,
+    DONE,
+    FAILED
+  }
+
+  /**
+   * One shard's voters, in the order in which they are asked. Each replies with its incarnation.
+   */
+  static final class Vote {
+    final Shard shard;
+    final List<String> voters;
+    private final byte[] request;
+    private final Answer[] answers;
+
+    Vote(Shard shard, List<String> voters, int askedFirst, ReplicaRequest request) {
+      this.shard = shard;
+      this.voters = voters;
+      this.request = request.encode(shard.id());
+      answers = new Answer[voters.size()];
+      Arrays.setAll(answers, voter -> voter < askedFirst ? Answer.AWAITED : Answer.SPARE);
+    }
+
+    private int count(Answer wanted) {
+      int count = 0;
+      for (Answer answer : answers) {
+        count += answer == wanted ? 1 : 0;
+      }
+      return count;
+    }
+  }
+
+  /**
+   * @param deadlineMillis after it, a voter that has failed is not asked again
+   * @param answerMillis how long a voter that is alive may take
+   * @param patient whether a voter may wait for other writes to share its sync
+   */
+  record Limits(long deadlineMillis, long answerMillis, boolean patient) {}
+
+  private final Network network;
+  private final Timers timers;
+  private final Layout layout;
+  private final List<Vote> votes;
+  private final Limits limits;
+  private final List<Holder> holders = new ArrayList<>();
+  private final CompletableFuture<List<Holder>> reached = new CompletableFuture<>();
+  private int shardsShort;
+
+  Majorities(Network network, Timers timers, Layout layout, List<Vote> votes, Limits limits) {
+    this.network = network;
+    this.timers = timers;
+    this.layout = layout;
+    this.votes = votes;
+    this.limits = limits;
+    shardsShort = votes.size();
+  }
+
+  /** Completes once a majority of every shard has answered, or fails once one cannot. */
+  CompletableFuture<List<Holder>> start(long spareMillis) {
+    if (votes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    for (Vote vote : votes) {
+      voters(vote, Answer.AWAITED).forEach(voter -> ask(vote, voter));
+    }
+    Runnable cancel =
+        timers.after(
+            spareMillis + (limits.patient ? ReplicaRequest.PATIENCE_MILLIS : 0),
+            () -> votes.forEach(this::askSpares));
+    reached.whenComplete((_, _) -> cancel.run());
+    return reached;
+  }
+
+  synchronized Answer answer(Vote vote, int voter) {
+    return vote.answers[voter];
+  }
+
+  private synchronized List<Integer> voters(Vote vote, Answer answer) {
+    List<Integer> voters = new ArrayList<>(vote.answers.length);
+    for (int voter = 0; voter < vote.answers.length; voter++) {
+      if (vote.answers[voter] == answer) {
+        voters.add(voter);
+      }
+    }
+    return voters;
+  }
+
+  private void askSpares(Vote vote) {
+    List<Integer> spares;
+    synchronized (this) {
+      if (reached.isDone() || vote.count(Answer.DONE) >= vote.shard.majority()) {
+        return;
+      }
+      spares = voters(vote, Answer.SPARE);
+      spares.forEach(voter -> vote.answers[voter] = Answer.AWAITED);
+    }
+    spares.forEach(voter -> ask(vote, voter));
+  }
+
+  private void ask(Vote vote, int voter) {
+    String node = vote.voters.get(voter);
+    network
+        .call(node, Service.REPLICA, vote.request, limits.answerMillis)
+        .thenApply(reply -> new Holder(vote.shard.id(), node, new Decoder(reply).number()))
+        .whenComplete(
+            (holder, failure) -> {
+              if (failure == null) {
+                done(vote, voter, holder);
+              } else {
+                failed(vote, voter, HindsightException.of(failure));
+              }
+            });
+  }
+
+  private void done(Vote vote, int voter, Holder holder) {
+    List<Holder> all;
+    synchronized (this) {
+      vote.answers[voter] = Answer.DONE;
+      holders.add(holder);
+      if (vote.count(Answer.DONE) != vote.shard.majority() || --shardsShort > 0) {
+        return;
+      }
+      all = List.copyOf(holders);
+    }
+    reached.complete(all);
+  }
+
+  private void failed(Vote vote, int voter, HindsightException cause) {
+    boolean hopeless;
+    synchronized (this) {
+      vote.answers[voter] = Answer.FAILED;
+      hopeless = vote.answers.length - vote.count(Answer.FAILED) < vote.shard.majority();
+    }
+    if (hopeless) {
+      reached.completeExceptionally(noMajority(layout, vote.shard, cause));
+    } else if (!reached.isDone()) {
+      askSpares(vote);
+      // The voter that is still awaited may be paused, while this one is only restarting.
+      timers.after(ASK_AGAIN_MILLIS, () -> askAgain(vote, voter));
+    }
+  }
+
+  private void askAgain(Vote vote, int voter) {
+    synchronized (this) {
+      if (reached.isDone() || timers.nowMillis() >= limits.deadlineMillis) {
+        return;
+      }
+      vote.answers[voter] = Answer.AWAITED;
+    }
+    ask(vote, voter);
+  }
+
+  static HindsightException noMajority(Layout layout, Shard shard, HindsightException cause) {
+    return new HindsightException(
+        cause.code() == ErrorCode.OVERLOADED ? ErrorCode.OVERLOADED : ErrorCode.STORE_UNREACHABLE,
+        "store %s is unreachable: fewer than %d of the %d replicas of shard %d took the write (%s)"
+            .formatted(
+                layout.store(shard.store()).name(),
+                shard.majority(),
+                shard.voters().size(),
+                shard.id(),
+                cause.getMessage()));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.core.Checksums;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.storage.SegmentBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * About one segment's worth of a shard's quads, waiting in a scratch file. Spilling them keeps the
+ * heap that a load needs independent of the number of shards.
+ *
+ * <pre>
+ * file  = block*
+ * block = (term term term term)*     an empty term repeats the one above it
+ * </pre>
+ *
+ * The file never outlives the process's use of it, so it has no format version. Each block's length
+ * and checksum stay in memory, so nothing that the disk changes can be loaded.
+ */
+final class SpilledQuads {
+  private static final int TERMS = 4;
+
+  /** Gathers quads for one append. For one thread. */
+  static final class Block {
+    private final Encoder bytes = new Encoder(1024);
+    private final int[] starts = new int[TERMS];
+    private final int[] ends = new int[TERMS];
+    private int quads;
+
+    void add(Slice subject, Slice predicate, Slice object, Slice graph) {
+      add(0, subject);
+      add(1, predicate);
+      add(2, object);
+      add(3, graph);
+      quads++;
+    }
+
+    private void add(int column, Slice term) {
+      if (Arrays.equals(
+          bytes.array(), starts[column], ends[column], term.array(), term.offset(), term.end())) {
+        bytes.number(0);
+      } else {
+        ends[column] = bytes.slice(term).size();
+        starts[column] = ends[column] - term.length();
+      }
+    }
+
+    int size() {
+      return bytes.size();
+    }
+
+    private void clear() {
+      bytes.clear();
+      Arrays.fill(starts, 0);
+      Arrays.fill(ends, 0);
+      quads = 0;
+    }
+  }
+
+  private record Written(int length, int checksum) {}
+
+  private final Path file;
+  private final List<Written> blocks = new ArrayList<>();
+  private long quads;
+
+  SpilledQuads(Path file) {
+    this.file = file;
+  }
+
+  long quads() {
+    return quads;
+  }
+
+  /** Writes a block and empties it. */
+  void append(Block block) throws IOException {
+    try (var output =
+        Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+
+      output.write(block.bytes.array(), 0, block.size());
+    }
+    blocks.add(new Written(block.size(), Checksums.of(block.bytes.array(), block.size())));
+    quads += block.quads;
+    block.clear();
+  }
+
+  static IOException damaged(Path scratch) {
+    return new IOException("the gateway's scratch file " + scratch.getFileName() + " was damaged");
+  }
+
+  /** Passes every quad on, and deletes the file. */
+  void drainTo(SegmentBuilder builder) throws IOException {
+    Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+    Slice next = new Slice();
+    Slice buffer = new Slice();
+    try (InputStream input = Files.newInputStream(file)) {
+      for (Written written : blocks) {
+        int length = written.length();
+        if (input.readNBytes(buffer.reserve(length), 0, length) < length
+            || Checksums.of(buffer.array(), length) != written.checksum()) {
+          throw damaged(file);
+        }
+        for (Decoder block = new Decoder(buffer.array(), 0, length); block.hasMore(); ) {
+          for (Slice term : terms) {
+            if (block.slice(next).length() > 0) {
+              term.set(next.array(), next.offset(), next.length());
+            }
+          }
+          builder.add(terms[0], terms[1], terms[2], terms[3]);
+        }
+      }
+    }
+    Files.delete(file);
+  }
+}

@@ -1,0 +1,216 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A write as one batch per shard and a record for the ledger, under one catalog. */
+final class SplitWrite {
+  private static final int MOST_COUNTS_RESET = 2000;
+
+  /** Emptying a store of so many triples is a bulk write. */
+  private static final int LEAST_BULK_TRIPLES = 2000;
+
+  /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
+  private static final int MOST_CARRIED_BYTES = 64 << 10;
+
+  /** A shard, as placed in that catalog, and its batch. See {@link ReplicaRequest.Stage}. */
+  record Part(Shard shard, WritePart batch, long buildsOn) {}
+
+  private static final class Draft {
+    final List<Term> cleared = new ArrayList<>();
+    final List<Quad> deletes = new ArrayList<>();
+    final List<Quad> inserts = new ArrayList<>();
+    final List<SegmentFile> subtracted = new ArrayList<>();
+    final List<SegmentFile> added = new ArrayList<>();
+
+    boolean bulk;
+    private @Nullable WritePart batch;
+
+    /** Only once the draft is complete. */
+    WritePart toBatch(String idempotencyKey) {
+      if (batch == null) {
+        Encoder change = new Encoder(256);
+        ShardChange.of(cleared, deletes, inserts).encode(change);
+        if (bulk) {
+          change.bool(true);
+        }
+        batch = new WritePart(change.toBytes(), subtracted, added, idempotencyKey);
+      }
+      return batch;
+    }
+  }
+
+  private final Catalog catalog;
+  private final Layout layout;
+  private final boolean conditional;
+  private final String idempotencyKey;
+  private final CommitRecordBuilder record = CommitRecord.builder();
+  private final Map<Integer, Draft> drafts = new TreeMap<>();
+  private final Set<Term> homeless = new LinkedHashSet<>();
+
+  SplitWrite(Catalog catalog, Write write) {
+    this.catalog = catalog;
+    layout = catalog.layout();
+    conditional = write.reads() != null;
+    idempotencyKey = write.idempotencyKey();
+    Homes homes = new Homes(catalog, write);
+    homes.assigned().forEach(record::graph);
+    Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
+    long clearedStores = 0;
+    boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
+    for (Term graph : cleared) {
+      int store = homes.existing(graph);
+      if (store == Homes.NONE) {
+        homeless.add(graph);
+      } else {
+        clearedStores |= 1L << store;
+        if (listed) {
+          record.graph(graph, store);
+        } else {
+          record.vague(store);
+        }
+        layout.shardsOf(store).forEach(shard -> draft(shard).cleared.add(graph));
+      }
+    }
+    for (; clearedStores != 0; clearedStores &= clearedStores - 1) {
+      noteClearing(Long.numberOfTrailingZeros(clearedStores), cleared);
+    }
+    for (Quad quad : write.deletes()) {
+      int store = homes.existing(quad.graph());
+      if (store == Homes.NONE) {
+        homeless.add(quad.graph());
+      } else {
+        Shard shard = layout.shardFor(store, quad.subject().hash());
+        record
+            .delete(shard, quad.subject(), quad.predicate(), quad.object())
+            .graph(quad.graph(), store);
+        draft(shard).deletes.add(quad);
+      }
+    }
+    for (Quad quad : write.inserts()) {
+      Shard shard = layout.shardFor(homes.forInsert(quad.graph()), quad.subject().hash());
+      record.insert(shard, quad);
+      draft(shard).inserts.add(quad);
+    }
+  }
+
+  /** Counts are kept by store, not by graph, so they can be reset only when a whole store goes. */
+  private void noteClearing(int store, Set<Term> cleared) {
+    record.deleteAny(store);
+    if (cleared.contains(layout.store(store).graph())
+        && catalog.graphs().entrySet().stream()
+            .allMatch(home -> home.getValue() != store || cleared.contains(home.getKey()))) {
+      List<Map.Entry<Term, Long>> counts =
+          catalog.summary().predicates().stream()
+              .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
+              .filter(count -> count.getValue() > 0)
+              .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
+              .limit(MOST_COUNTS_RESET)
+              .toList();
+      counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
+      if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= LEAST_BULK_TRIPLES) {
+        bulk(store);
+      }
+    }
+  }
+
+  /** Adds segments that were built for a shard under an earlier catalog. */
+  void addSegments(int shardId, boolean deleting, List<SegmentFile> files) {
+    Shard shard = layout.shard(shardId);
+    if (shard.retired()) {
+      throw new HindsightException(
+          ErrorCode.WRITE_NOT_APPLIED,
+          "a shard of store %s was split during the load; load again"
+              .formatted(layout.store(shard.store()).name()));
+    }
+    Draft draft = draft(shard);
+    (deleting ? draft.subtracted : draft.added).addAll(files);
+  }
+
+  /** Has every shard of a store keep its state before this write, so that it can be rolled back. */
+  void bulk(int store) {
+    layout.shardsOf(store).forEach(shard -> draft(shard).bulk = true);
+  }
+
+  /** The same for each store that the write touches so far. */
+  void bulk() {
+    List.copyOf(drafts.keySet()).forEach(shard -> bulk(layout.shard(shard).store()));
+  }
+
+  /** Lets a load add to the record. */
+  void describe(BiConsumer<Catalog, CommitRecordBuilder> contents) {
+    contents.accept(catalog, record);
+  }
+
+  /** Notes a graph whose quads a bulk delete left out. */
+  void requireHomeless(Term graph) {
+    Homes.requireAtMost(catalog, graph, Homes.NONE);
+    homeless.add(graph);
+  }
+
+  /** Graphs from which nothing is removed because they have no home. The ledger checks that. */
+  Set<Term> homeless() {
+    return homeless;
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  /** In the order of the record's shards. */
+  List<Part> parts() {
+    List<Part> parts = new ArrayList<>(drafts.size());
+    drafts.forEach(
+        (shard, draft) ->
+            parts.add(
+                new Part(
+                    layout.shard(shard),
+                    draft.toBatch(idempotencyKey),
+                    conditional ? catalog.lastCommit(shard) : 0)));
+    return parts;
+  }
+
+  /** The batches that go to serving copies with the record. */
+  List<ShardBatch> carried(CopyHolders holders) {
+    List<ShardBatch> carried = new ArrayList<>(drafts.size());
+    long bytes = 0;
+    for (Part part : parts()) {
+      if (holders.mayCopy(layout.store(part.shard.store()))) {
+        carried.add(new ShardBatch(part.shard.id(), part.batch));
+        bytes += part.batch.change().length;
+      }
+    }
+    return bytes <= MOST_CARRIED_BYTES ? carried : List.of();
+  }
+
+  CommitRecord record(WriteId id) {
+    return record.build(id);
+  }
+
+  private Draft draft(Shard shard) {
+    record.shard(shard.id());
+    return drafts.computeIfAbsent(shard.id(), _ -> new Draft());
+  }
+}

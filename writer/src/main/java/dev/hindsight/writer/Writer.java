@@ -1,0 +1,99 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.Timers;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes to a cluster. One writer serves a whole process and all its threads. */
+public final class Writer implements AutoCloseable {
+  /** Past either limit a write travels as segments, which keeps messages and log records small. */
+  static final int SMALL_QUADS = 10_000;
+
+  static final long SMALL_BYTES = 2 << 20;
+
+  private final LedgerClient ledger;
+  private final Committer committer;
+  private final LoadWorkshop workshop;
+
+  /**
+   * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
+   *     run left there is deleted
+   */
+  public Writer(Network network, LedgerClient ledger, Path scratch) {
+    this(network, ledger, CopyHolders.NONE, scratch);
+  }
+
+  /** The same in a cluster with serving copies. */
+  public Writer(Network network, LedgerClient ledger, CopyHolders copies, Path scratch) {
+    this.ledger = ledger;
+    committer =
+        new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
+    workshop = new LoadWorkshop(network, scratch);
+  }
+
+  /**
+   * Commits a write of any size and gives its version. It never blocks, and a small write completes
+   * on the caller's event loop.
+   *
+   * <p>It fails as {@code WRITE_OUTCOME_UNKNOWN} if the write may have been applied. After any
+   * other failure it has not been and never will be: {@code WRITE_NOT_APPLIED} names the store or
+   * the ledger that could not be reached, {@code CONFLICT} means that the reads have changed or a
+   * graph lives elsewhere, and {@code OVERLOADED} and {@code UNKNOWN_STORE} mean what they say.
+   */
+  public CompletableFuture<Long> write(Write write) {
+    if (write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
+            <= SMALL_QUADS
+        && write.quadBytes() <= SMALL_BYTES) {
+      return committer.commit(write);
+    }
+    return beginLoad(write.withoutQuads())
+        .thenComposeAsync(load -> feed(load, write), workshop.waiters());
+  }
+
+  /**
+   * The version of an earlier write with this idempotency key, if there is one. It fails like
+   * {@link #write}.
+   */
+  public CompletableFuture<OptionalLong> recall(String idempotencyKey) {
+    return committer.recall(idempotencyKey);
+  }
+
+  private static CompletableFuture<Long> feed(BulkLoad load, Write write) {
+    try (BulkLoad.Feed deleter = load.deleter();
+        BulkLoad.Feed inserter = load.inserter()) {
+      write.deletes().forEach(deleter::add);
+      write.inserts().forEach(inserter::add);
+    } catch (RuntimeException failure) {
+      load.abort();
+      throw Committer.notApplied(failure);
+    }
+    return load.commit().whenComplete((_, _) -> load.abort());
+  }
+
+  /**
+   * Starts a bulk load, which the caller must commit or abort. It fails like {@link #write}.
+   *
+   * @param rest what commits along with the load: graphs to clear first, homes, an idempotency key,
+   *     a few quads. Often {@link Write#EMPTY}
+   */
+  public CompletableFuture<BulkLoad> beginLoad(Write rest) {
+    return ledger
+        .snapshot()
+        .thenApplyAsync(
+            catalog -> new BulkLoad(workshop, committer, catalog, rest), workshop.waiters())
+        .exceptionally(
+            failure -> {
+              throw Committer.notApplied(failure);
+            });
+  }
+
+  /** Aborts the loads that are running. */
+  @Override
+  public void close() {
+    workshop.close();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.hindsight.writer.protocol;
+
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ShardCommits.Link;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
+public sealed interface ReplicaRequest {
+  /** The longest that a voter puts off the sync of a patient request, for others to share it. */
+  long PATIENCE_MILLIS = 20;
+
+  /**
+   * Asks a voter to hold a batch. After its sync, the reply is the voter's incarnation.
+   *
+   * @param buildsOn a commit of the shard that the write may have read. It is applied first, so
+   *     that no rebuild of the ledger keeps the write without it
+   */
+  record Stage(WriteId id, WritePart batch, long buildsOn, boolean patient)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage.
+   */
+  record Confirm(long version, boolean patient) implements ReplicaRequest {}
+
+  /**
+   * Asks a node how far its shards have got, for a ledger that has started cold. The shard's id is
+   * ignored.
+   */
+  record Testify() implements ReplicaRequest {}
+
+  /**
+   * A hint that a write has committed. It has no reply.
+   *
+   * @param batch for a replica that may not have it
+   */
+  record Notice(Link link, @Nullable WritePart batch) implements ReplicaRequest {}
+
+  /** Says that a staged write can never commit. It has no reply. */
+  record Discard(WriteId id) implements ReplicaRequest {}
+
+  /** A part of a segment. The reply to the last part comes once the file is checked and synced. */
+  record Upload(SegmentFile file, long offset, byte[] chunk) implements ReplicaRequest {}
+
+  /** Says that a bulk load still needs its uploads, or that it never will. It has no reply. */
+  record LoadState(long load, boolean running) implements ReplicaRequest {}
+
+  /** Asks a peer for the commits that it applied after a version, and for staged batches. */
+  record Pull(long afterVersion, List<WriteId> wanted) implements ReplicaRequest {}
+
+  /** Asks a peer for a chunk of a bulk load's segment. */
+  record ReadSegment(SegmentFile file, long offset) implements ReplicaRequest {}
+
+  /** Asks a peer to pin a checkpoint at a version or later, and to describe it. */
+  record Borrow(long leastVersion) implements ReplicaRequest {}
+
+  /** Asks for a chunk of one of a borrowed checkpoint's files. */
+  record ReadCheckpoint(long loan, int file, long offset) implements ReplicaRequest {}
+
+  /**
+   * Asks for the next quads that a shard held at an earlier version. The reply says whether more
+   * follow, then has four terms for each quad. It fails as {@code NOT_FOUND} if the version is not
+   * kept.
+   *
+   * @param reading random, and the same for all pages
+   * @param lastCommit what the replica must have applied first
+   */
+  record ReadKept(long reading, long page, long version, long lastCommit)
+      implements ReplicaRequest {}
+
+  /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
+  record Probe() implements ReplicaRequest {}
+
+  /**
+   * Asks a node what all its shards hold, to rebuild the ledger. The shard's id is ignored.
+   *
+   * @param fence whether its shards first end their incarnations, so that they apply nothing more
+   *     that the lost ledger committed
+   * @param contents whether to list graphs and predicates, which takes reading all data
+   * @param writes those to look for among the commits applied. If they are staged, their contents
+   *     count too
+   */
+  record Survey(boolean fence, boolean contents, List<WriteId> writes) implements ReplicaRequest {}
+
+  /** The tags are sent: never reuse one. */
+  default byte[] encode(int shard) {
+    Encoder out = new Encoder(256).number(shard);
+    switch (this) {
+      case Confirm(long version, boolean patient) -> out.number(11).number(version).bool(patient);
+      case Testify _ -> out.number(12);
+      case Stage(WriteId id, WritePart batch, long buildsOn, boolean patient) -> {
+        id.encode(out.number(0));
+        batch.encode(out);
+        out.number(buildsOn).bool(patient);
+      }
+      case Notice notice -> {
+        encodeLink(out.number(1), notice.link());
+        WritePart batch = notice.batch();
+        out.bool(batch != null);
+        if (batch != null) {
+          batch.encode(out);
+        }
+      }
+      case Discard(WriteId id) -> id.encode(out.number(2));
+      case Upload(SegmentFile file, long offset, byte[] chunk) -> {
+        file.encode(out.number(3));
+        out.number(offset).bytes(chunk);
+      }
+      case LoadState(long load, boolean running) -> out.number(4).fixed(load).bool(running);
+      case Pull(long after, List<WriteId> wanted) ->
+          out.number(5).number(after).list(wanted, (_, id) -> id.encode(out));
+      case ReadSegment(SegmentFile file, long offset) -> {
+        file.encode(out.number(6));
+        out.number(offset);
+      }
+      case Borrow(long leastVersion) -> out.number(7).number(leastVersion);
+      case ReadCheckpoint(long loan, int file, long offset) ->
+          out.number(8).fixed(loan).number(file).number(offset);
+      case Probe _ -> out.number(9);
+      case ReadKept(long reading, long page, long version, long lastCommit) ->
+          out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
+      case Survey(boolean fence, boolean contents, List<WriteId> writes) ->
+          out.number(10).bool(fence).bool(contents).list(writes, (_, id) -> id.encode(out));
+    }
+    return out.toBytes();
+  }
+
+  /** Reads what follows the shard's id. */
+  static ReplicaRequest decode(Decoder in) {
+    return switch (in.natural()) {
+      case 0 -> new Stage(WriteId.decode(in), WritePart.decode(in), in.number(), in.bool());
+      case 1 -> new Notice(decodeLink(in), in.bool() ? WritePart.decode(in) : null);
+      case 2 -> new Discard(WriteId.decode(in));
+      case 3 -> new Upload(SegmentFile.decode(in), in.number(), in.bytes());
+      case 4 -> new LoadState(in.fixed(), in.bool());
+      case 5 -> new Pull(in.number(), in.list(WriteId::decode));
+      case 6 -> new ReadSegment(SegmentFile.decode(in), in.number());
+      case 7 -> new Borrow(in.number());
+      case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
+      case 9 -> new Probe();
+      case 30 -> new ReadKept(in.fixed(), in.number(), in.number(), in.number());
+      case 10 -> new Survey(in.bool(), in.bool(), in.list(WriteId::decode));
+      case 11 -> new Confirm(in.number(), in.bool());
+      case 12 -> new Testify();
+      default -> throw Decoder.malformed("unknown request to a replica");
+    };
+  }
+
+  static void encodeLink(Encoder out, Link link) {
+    link.id().encode(out.number(link.version()).number(link.previous()));
+  }
+
+  static Link decodeLink(Decoder in) {
+    return new Link(in.number(), in.number(), WriteId.decode(in));
+  }
+}

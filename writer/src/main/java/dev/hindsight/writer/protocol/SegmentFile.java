@@ -1,0 +1,83 @@
+package dev.hindsight.writer.protocol;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/**
+ * Names one segment of a bulk load, and its content.
+ *
+ * @param load random, and the same for all files of one load
+ * @param checksum the CRC-32C of the whole file
+ */
+public record SegmentFile(long load, int number, long length, long checksum) {
+
+  public static final int CHUNK_BYTES = 2 << 20;
+
+  private static final int READ_BYTES = 64 << 10;
+
+  /** The CRC-32C of any bytes that end in their own, as a segment does. */
+  private static final long SOUND = 0x48674BC7;
+
+  /** Describes a file by reading it. */
+  public static SegmentFile of(long load, int number, Path file) throws IOException {
+    try (CheckedInputStream input =
+        new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+      byte[] buffer = new byte[READ_BYTES];
+      long length = 0;
+      for (int read = 0; read >= 0; read = input.read(buffer)) {
+        length += read;
+      }
+      return new SegmentFile(load, number, length, input.getChecksum().getValue());
+    }
+  }
+
+  public boolean isSound() {
+    return checksum == SOUND;
+  }
+
+  /** Reads the chunk of any file that starts at an offset. It is short only at the end. */
+  public static byte[] readChunk(Path file, long offset, int mostBytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, mostBytes)];
+      new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
+      return chunk;
+    }
+  }
+
+  /** Fills a new file with the chunk that is given for each offset. The caller checks it. */
+  public static void download(LongFunction<byte[]> chunkAt, long length, Path target)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      for (long offset = 0; offset < length; ) {
+        byte[] chunk = chunkAt.apply(offset);
+        if (chunk.length == 0) {
+          throw new HindsightException(ErrorCode.NOT_READY, "a file arrived in part");
+        }
+        Folders.write(channel, chunk, offset);
+        offset += chunk.length;
+      }
+    }
+  }
+
+  void encode(Encoder out) {
+    out.fixed(load).number(number).number(length).number(checksum);
+  }
+
+  static SegmentFile decode(Decoder in) {
+    return new SegmentFile(in.fixed(), in.natural(), in.number(), in.number());
+  }
+}

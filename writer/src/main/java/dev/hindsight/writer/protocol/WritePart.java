@@ -1,0 +1,52 @@
+package dev.hindsight.writer.protocol;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One write's part for one shard.
+ *
+ * @param change an encoded {@code storage.ShardChange}, which stays encoded until it is applied.
+ *     One more byte after it marks a bulk write, before which the replica keeps its state
+ * @param subtracted segments whose quads are deleted
+ * @param added segments whose quads are inserted
+ * @param idempotencyKey the write's, or the empty string; kept for a ledger that has to be rebuilt
+ */
+public record WritePart(
+    byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added, String idempotencyKey) {
+  private static final int OVERHEAD_BYTES = 160;
+  private static final int FILE_BYTES = 48;
+
+  public boolean hasFiles() {
+    return !subtracted.isEmpty() || !added.isEmpty();
+  }
+
+  public List<SegmentFile> files() {
+    return hasFiles() ? Stream.concat(subtracted.stream(), added.stream()).toList() : List.of();
+  }
+
+  /** About how much memory it takes to hold this. */
+  public int weight() {
+    return OVERHEAD_BYTES
+        + change.length
+        + idempotencyKey.length()
+        + FILE_BYTES * (subtracted.size() + added.size());
+  }
+
+  public void encode(Encoder out) {
+    out.string(idempotencyKey).bytes(change);
+    out.list(subtracted, (_, file) -> file.encode(out)).list(added, (_, file) -> file.encode(out));
+  }
+
+  public static WritePart decode(Decoder in) {
+    return decode(in.string(), in);
+  }
+
+  /** Reads what follows the key. Logs of format 1 have only that. */
+  public static WritePart decode(String idempotencyKey, Decoder in) {
+    return new WritePart(
+        in.bytes(), in.list(SegmentFile::decode), in.list(SegmentFile::decode), idempotencyKey);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.hindsight.writer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Term;
+import dev.hindsight.storage.SegmentBuilder;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.SegmentFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UploadsTest {
+  private static final Layout LAYOUT =
+      Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter"))));
+
+  @TempDir Path folder;
+
+  private record Voter(Supplier<CompletableFuture<byte[]>> answer) implements Network {
+    @Override
+    public String self() {
+      return "gateway";
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(
+        String node, Service service, byte[] request, long timeoutMillis) {
+      return answer.get();
+    }
+  }
+
+  private Path segment() {
+    SegmentBuilder builder = new SegmentBuilder(folder, 1 << 20);
+    Term term = Term.iri("urn:store:a");
+    builder.add(new Quad(term, term, term, term));
+    return builder.finish().files().getFirst();
+  }
+
+  private static void damage(Path file) {
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    } catch (IOException failure) {
+      throw new AssertionError(failure);
+    }
+  }
+
+  private static SegmentFile send(Path file, Voter voter) {
+    return new Uploads(voter, Runnable::run, LAYOUT, 1).send(LAYOUT.shard(0), file);
+  }
+
+  private static void assertBlamesTheGateway(Path file, Voter voter) {
+    RuntimeException failure = assertThrows(RuntimeException.class, () -> send(file, voter));
+    assertEquals(
+        "the write was not applied: the gateway's scratch file "
+            + file.getFileName()
+            + " was damaged",
+        Committer.notApplied(failure).getMessage());
+  }
+
+  @Test
+  void aSegmentThatIsDamagedBeforeItIsSentFailsTheLoadAtOnce() {
+    Voter willing = new Voter(() -> CompletableFuture.completedFuture(new byte[0]));
+    assertTrue(send(segment(), willing).isSound());
+
+    Path file = segment();
+    damage(file);
+    assertBlamesTheGateway(file, willing);
+  }
+
+  @Test
+  void soDoesOneThatIsDamagedMeanwhile() {
+    Path file = segment();
+    assertBlamesTheGateway(
+        file,
+        new Voter(
+            () -> {
+              damage(file);
+              return CompletableFuture.failedFuture(
+                  new HindsightException(ErrorCode.NOT_READY, "a segment arrived damaged"));
+            }));
+  }
+}
