@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Committer {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long ANSWER_MILLIS = 10_000;
-  private static final long LOAD_APPLYING_MILLIS = 60_000;
+  private static final long LOAD_APPLYING_MILLIS = 300_000;
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
   /** A catalog older than this is refreshed in the background, to learn of new followers. */
