@@ -19,7 +19,7 @@ public final class Admission {
   public static final double HEAVY_MICROS = 100_000;
 
   /** The share of its timeout that a light request may be expected to wait for. */
-  static final double WAIT_SHARE = 0.125;
+  public static final double WAIT_SHARE = 0.125;
 
   private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, WAIT_SHARE);
   private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, WAIT_SHARE);
