@@ -73,6 +73,11 @@ public final class Admission {
     return requireNonNull(lanes.get(loop)).get(kind.ordinal());
   }
 
+  /** Whether an event loop is refusing requests. */
+  public boolean isShedding(EventExecutor loop) {
+    return lane(Kind.LIGHT, loop).isShedding();
+  }
+
   /** Where updates that have conflicted over the same key take turns. */
   public Lane contended(int key) {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));

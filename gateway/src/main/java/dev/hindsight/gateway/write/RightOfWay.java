@@ -11,6 +11,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
@@ -109,6 +110,9 @@ final class RightOfWay implements AutoCloseable {
 
   /** Waits for any other claim to end, and makes one for a few attempts of some length. */
   void claim(ReadSet reads, long attemptNanos) {
+    if (isBetterOffTrying()) {
+      return;
+    }
     give(null);
     Catalog catalog = snapshot();
     if (current(catalog) != null) {
@@ -123,6 +127,20 @@ final class RightOfWay implements AutoCloseable {
     claimed = true;
     call.exchange().await(set(catalog, Base64.getEncoder().encodeToString(out.toBytes())));
     Fiber.sleepNanos(Math.min(SPREAD_NANOS, ATTEMPTS_COVERED * attemptNanos));
+  }
+
+  /**
+   * There is one claim in the cluster, and under overload making it takes seconds. An update with
+   * little time would spend it all on waiting for the claims of others, whatever those read.
+   */
+  private boolean isBetterOffTrying() {
+    Claim other = current(call.catalog());
+    return call.timeoutNanos() < LONGEST_NANOS
+        && (call.backend().admission().isShedding(call.exchange().loop())
+            || (other != null
+                && other.owner != owner
+                && other.endNanos - System.nanoTime()
+                    > (long) (Admission.WAIT_SHARE * (double) call.timeoutNanos())));
   }
 
   private static List<ReadSet.Entry> few(List<ReadSet.Entry> entries) {

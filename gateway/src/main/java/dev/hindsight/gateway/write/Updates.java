@@ -41,8 +41,7 @@ public final class Updates {
     Commits commits = new Commits(call, () -> text + targetOf(call));
     Parsed parsed = call.parse(text, () -> parse(text));
     Admission admission = call.backend().admission();
-    if (parsed.conditional()
-        && admission.lane(Admission.Kind.LIGHT, call.exchange().loop()).isShedding()) {
+    if (parsed.conditional() && admission.isShedding(call.exchange().loop())) {
       admission
           .commitDelay()
           .check(call.exchange().arrivalNanos(), call.timeoutNanos(), System.nanoTime());
