@@ -19,7 +19,7 @@ large differences mean anything. No answer was wrong.
 | That, with a relay on each member | 7,400 | 13 and about 40 at 3,000 |
 | Direct rounds, paced at 4 ms, and patient writes | 7,300 to 7,500 | 8.3 and 27 at 2,000; 9.5 and 43 at 3,000 |
 
-- **Gateways go everywhere else.** A replica's small writes cost a gateway's machine a few percent, and a machine of its own costs 6%.
+- **Gateways go everywhere else.** A replica that only takes small writes is light beside a gateway, and a machine of its own costs a sixteenth of the cluster.
 - **Members keep their machines from 10 hosts up.** Every query waits for a majority of them, so a member that queues behind a gateway's work delays all. A shared layout was not tried again.
 - **Three members below 24 hosts.** Two more would take 15% of the gateways, and each round asks three and not two.
 - **Relays on the members lost.** I expected that two packets a round in place of six would raise the peak. It did not move, and the extra hop doubled the median. They were removed.
@@ -53,12 +53,14 @@ Two things cost most of that:
 - The first estimates of size were wrong enough to repack groups twice, which began some builds again.
 
 Holders waited 15 minutes for their group's builder. That ran out while the copy was spreading, a hundred gateways asked for extracts together, and 4% of queries timed out.
-I restarted those gateways, which then borrowed. Each holder now waits longer than the one before it, so they give up one at a time.
+The kernel killed four replicas for lack of memory, among them all three of two shards; the copies went on answering 99.7% of queries.
+I restarted those gateways, which then borrowed, and the replicas. Each holder now waits longer than the one before it, so they give up one at a time.
+And a replica took its turn for an extract only after it had numbered the terms, so every refused request had allocated tables. It now takes the turn first. Neither change was tried at this size.
 
 ## Six billion edges on 30 machines of eight cores
 
 25 gateways held 66 shards three times over, with 24 GB of free disk each. Four drivers sent 6.8 million triples a second at first, and under 2 million after 15 minutes.
-Merges had fallen behind: one shard had 84 segments, and each new one is linked to all before it. After 19 minutes and 5.0 billion triples, replicas took over a minute to apply one load, which
+Merges had fallen behind: one shard had 84 segments, and preparing new ones took half of its machine, probably because each is linked to all before it. After 19 minutes and 5.0 billion triples, replicas took over a minute to apply one load, which
 was reported with an unknown outcome. I stopped there, since some disks had 4 GB left and no copy could have been built. No node was killed.
 
 A load now waits five minutes, and no copy is begun without room on the disk. The cause stays: loads are held back by memory, and should also be by the number of segments.

@@ -28,14 +28,21 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
       for (Path file : files) {
         segments.add(Segment.openLoaded(file, false, Residence.BUDGETED));
       }
-      return write(segments, Merge.Surroundings.NONE, directory, true);
+      return inTurn(segments, true, () -> write(segments, Merge.Surroundings.NONE, directory));
     } finally {
       segments.forEach(Segment::release);
     }
   }
 
-  /** The same for what a stack holds. Its deltas are written out first, so that they can merge. */
+  /** The same for what a stack holds. Nothing is prepared before its turn, which may be refused. */
   Optional<Path> from(Stack stack, Path directory) throws IOException {
+    List<Segment> segments =
+        Stream.of(stack.layers).filter(Segment.class::isInstance).map(Segment.class::cast).toList();
+    return inTurn(segments, false, () -> write(stack, directory));
+  }
+
+  /** Its deltas are written out first, so that they can merge. */
+  private Optional<Path> write(Stack stack, Path directory) throws IOException {
     List<Layer> layers = new ArrayList<>();
     List<Segment> flushed = new ArrayList<>();
     try {
@@ -58,8 +65,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
         return write(
             layers.stream().map(Segment.class::cast).toList(),
             Stack.of(terms, layers).around(0, layers.size()),
-            directory,
-            false);
+            directory);
       } finally {
         terms.release();
       }
@@ -71,19 +77,24 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
     }
   }
 
-  private Optional<Path> write(
-      List<Segment> inputs, Merge.Surroundings around, Path directory, boolean mayWait)
+  private Optional<Path> write(List<Segment> inputs, Merge.Surroundings around, Path directory)
+      throws IOException {
+    try (Tables tables = new Tables()) {
+      Merge merge = new Merge(inputs, around, this, tables);
+      return merge.outline().termCount() > 0
+          ? Optional.of(SegmentWriter.write(directory, merge))
+          : Optional.empty();
+    }
+  }
+
+  private interface Writing {
+    Optional<Path> write() throws IOException;
+  }
+
+  private Optional<Path> inTurn(List<Segment> inputs, boolean mayWait, Writing writing)
       throws IOException {
     List<Path> written = new ArrayList<>();
-    Maintenance.Work work =
-        () -> {
-          try (Tables tables = new Tables()) {
-            Merge merge = new Merge(inputs, around, this, tables);
-            if (merge.outline().termCount() > 0) {
-              written.add(SegmentWriter.write(directory, merge));
-            }
-          }
-        };
+    Maintenance.Work work = () -> writing.write().ifPresent(written::add);
     if (!LargeMerges.isLarge(inputs)) {
       work.run();
     } else if (mayWait) {
