@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Replicas {
   private static final long SILENT_NANOS = 8_000_000;
   private static final long FAILED_NANOS = 500_000_000;
+  private static final long ANSWERING_NANOS = 1_000_000_000;
   private static final int LOYALTY = 8;
   private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
@@ -105,6 +106,11 @@ final class Replicas {
                   : typicalNanos / step;
     }
 
+    /** Whether it is answering other requests, so that one which timed out only stood in line. */
+    boolean isAnswering(long now) {
+      return typicalNanos > 0 && now - sampledNanos < ANSWERING_NANOS;
+    }
+
     /** For how long it has owed a reply and sent none. */
     long silenceNanos(long now) {
       return inFlight.get() == 0 ? 0 : now - heardNanos;
@@ -139,6 +145,10 @@ final class Replicas {
 
     Node[] nodes() {
       return nodes;
+    }
+
+    boolean isAnswering(long now) {
+      return Stream.of(nodes).anyMatch(node -> node.isAnswering(now));
     }
 
     /** Whether its queue stands, while those of other shards do not. */

@@ -299,8 +299,11 @@ final class ShardCall {
     if (failure.code() == ErrorCode.OVERLOADED) {
       throw failure;
     }
-    if ((passes++ >= PASSES && !gettingReady)
-        || now - wantedNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+    if (chosen < 0 && isOverdue(now) && !gettingReady && copies.isAnswering(now)) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
+    }
+    if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
       throw chosen >= 0
           ? cutShort(failure.getMessage())
           : new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure.getMessage()));
@@ -308,6 +311,10 @@ final class ShardCall {
     tried = 0;
     gettingReady = false;
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
+  }
+
+  private boolean isOverdue(long now) {
+    return now - wantedNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
   }
 
   private CutShort cutShort(String cause) {

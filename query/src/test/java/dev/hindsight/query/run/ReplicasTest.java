@@ -59,4 +59,17 @@ class ReplicasTest {
     }
     assertFalse(copies.isCongested(start + 12_000 * MILLI));
   }
+
+  @Test
+  void onlyARecentGoodReplyShowsThatAReplicaIsBusyAndNotGone() {
+    Replicas.Node node = new Replicas.Node("replica");
+    node.sent(start);
+    node.sent(start);
+    node.answered(start, false);
+    assertFalse(node.isAnswering(System.nanoTime()));
+
+    node.answered(start, true);
+    assertTrue(node.isAnswering(start));
+    assertFalse(node.isAnswering(System.nanoTime() + 4000 * MILLI));
+  }
 }
