@@ -1,20 +1,87 @@
 # Design journal
 
-One file for each key decision: the problem, the options with their numbers, and what went wrong.
+One file for each key decision: the problem, the options with their numbers, and what went wrong. Entries describe the code of their day, and [the manual](../README.md#manual) today's.
 
-| Part | Decisions |
+## Serving copies and layout
+
+| Entry | Decided |
 |---|---|
-| The reference point | [first-complete](first-complete.md) |
-| Writes | [commit protocol](commit-protocol.md), [snapshot reads](snapshot-reads.md), [suspect starts](suspect-starts.md), [the ledger under load](ledger-under-load.md), [its leader](ledger-leader.md), [storage layout](storage-layout.md), [checked reads](checked-reads.md), [prepared loads](prepared-loads.md), [the cost of writes](write-cost.md), [backup](backup.md) |
-| Losing the ledger | [rebuilding it](rebuild.md): a write is acknowledged once its replicas have synced its commit; [the roll call](roll-call.md): members ask the replicas after a cold start |
-| Sharing fixed costs | [patient writes](patient-writes.md): independent writes wait to share syncs and Raft entries, Ratis stays, and relays form two tiers |
-| Serving copies | [the copy](serving-copies.md): one merged store in each gateway, in which each store lags alone; [placement and forwarding](placement.md): planners pack shapes into groups, and holders send back compact rows |
-| Queries | [shapes](shapes.md), [execution](execution.md), [round trips](round-trips.md), [source selection and the result cache](source-selection.md), [pushdown](pushdown.md), [EXISTS](exists-substitution.md), [text in and out](text-in-and-out.md) |
-| The language | [values](values.md): where Jena and Oxigraph give an answer, so do we, and what must fail is refused; [rewrites](rewrites.md): the graph is a column, and subqueries start from their neighbours' keys; [spilling](spilling.md): operators give up their ids to one external sort |
-| Learning | [predictor](predictor.md), [statistics log](statistics-log.md), [guard](guard.md), [choice during the run](choice-during-the-run.md): a join looks for another order only when the index shows a long list, and gateways search as one |
-| Load | [admission](admission.md), [time slicing](time-slicing.md), [lost copies](lost-copies.md), [transport](transport.md), [process sizing](process-sizing.md), [sharing cores](cores.md), [scale](scale.md) |
-| Checking | [workloads](workloads.md), [fault checker](fault-checker.md) |
-| A gateway's own cost | [one core](one-core.md): G1 with huge pages replaces ZGC, handshakes are bounded, and a gateway rehearses before it is ready |
-| Checking | [workloads](workloads.md), [fault checker](fault-checker.md): it replays what clients saw, from copies and from the stores, with all rights and with some |
-| Large requests | [held loops](held-loops.md): a watch finds them, cursors give way; [wide loads](wide-loads.md) declare their names first; [long updates](long-updates.md) are checked by graph and can claim a turn; [SERVICE](service.md) sends keys and checks round answers; [rollback](rollback.md) reloads hard-linked files |
-| Clients and companies | [whole answers](whole-answers.md): HTTP/1.0 peers wait for a length, and exports end with a mark; [draining, sign-on and audit](company.md): the policy lives in the ledger, and a token holds while its maker does |
+| [Serving copies](serving-copies.md) | Each gateway holds one merged store, in which a store that falls behind lags alone. |
+| [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
+| [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
+| [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
+| [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |
+| [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. The gateways' collector has changed since. |
+| [Sharing cores](cores.md) | Threads are not pinned, since nothing that was tried raised the peak. |
+
+## Queries
+
+| Entry | Decided |
+|---|---|
+| [Shapes](shapes.md) | Text that differs from earlier queries only in its constants skips the parser. |
+| [Execution](execution.md) | Terms travel as their bytes, and a query stays on its connection's event loop. |
+| [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |
+| [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
+| [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |
+| [Rewrites](rewrites.md) | The graph is a column, and subqueries start from their neighbours' keys. |
+| [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |
+| [Values](values.md) | Where Jena and Oxigraph give an answer, so do we, and a call that must fail is refused. |
+| [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
+| [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
+| [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
+
+## Learning
+
+| Entry | Decided |
+|---|---|
+| [Predictor](predictor.md) | Ratios pooled across shapes beat boosted trees. The model only proposes, and a trial decides. |
+| [Guard](guard.md) | A learned plan holds a lease, which it renews by being timed against the baseline. |
+| [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, and gateways share one search. |
+| [Statistics log](statistics-log.md) | History is kept in copies that merge, with no consensus. |
+
+## Writes and storage
+
+| Entry | Decided |
+|---|---|
+| [Commit protocol](commit-protocol.md) | Data goes straight to replicas, which keep the history; Raft only orders the commits. |
+| [The cost of writes](write-cost.md) | A write is staged on a majority of voters, not on all. |
+| [Patient writes](patient-writes.md) | Independent writes wait to share syncs and Raft entries, Ratis stays, and relays form two tiers. |
+| [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
+| [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
+| [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |
+| [Prepared loads](prepared-loads.md) | A load's terms are linked before it commits, so applying it stalls nothing. |
+| [Wide loads](wide-loads.md) | A load with very many graphs or predicates declares their names first. |
+| [Backup](backup.md) | A backup is one streamed export, not copies of files. |
+| [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads them again. |
+
+## The ledger
+
+| Entry | Decided |
+|---|---|
+| [Snapshot reads](snapshot-reads.md) | A snapshot is the highest version of a majority, read without the leader. |
+| [Suspect starts](suspect-starts.md) | A member that starts neither votes nor answers until it has heard from the others. |
+| [Roll call](roll-call.md) | After a cold start, members ask the replicas whether the ledger is old. |
+| [Rebuild](rebuild.md) | A write is acknowledged only once its replicas have synced its commit, and a rebuild ends every token. |
+| [The ledger under load](ledger-under-load.md) | Commands are repeated only to a new leader, and members serve relays, not nodes. |
+| [Its leader](ledger-leader.md) | A slow leader hands over, and one that is still starting is given time. |
+
+## Load, clients and failures
+
+| Entry | Decided |
+|---|---|
+| [Admission](admission.md) | Overload is refused on arrival, not expired in a queue. |
+| [Time slicing](time-slicing.md) | Long queries share a tenth of an event loop while short ones are running. |
+| [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
+| [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |
+| [Lost copies](lost-copies.md) | An answer goes on from another replica, and fingerprints keep its rows from repeating. |
+| [Whole answers](whole-answers.md) | HTTP/1.0 peers wait for a length, and exports end with a mark. |
+| [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |
+
+## Checking and measuring
+
+| Entry | Decided |
+|---|---|
+| [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
+| [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
+| [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |
+| [Earlier runs](earlier-runs.md), [scale runs](scale-runs.md) | Nothing: they keep the measurements of earlier commits. |
