@@ -14,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -155,6 +156,39 @@ class QueriesTest extends OnSmallCluster {
               client.get("/metrics").body().contains("hindsight_store_readable{store=\"b\"} 0"));
           client.get("/health").ok();
         });
+  }
+
+  @Test
+  void aCopyAnswersExactlyForAMissingStoreButNotForOneThatMayNotBeCopied() {
+    load("a", "<urn:x> <urn:in-a> \"1\" . \n<urn:y> <urn:in-a> \"3\" .");
+    load("b", "<urn:x> <urn:in-b> \"2\" .");
+    Client wary = cluster.gatewayNotCopying("b");
+    String target = "/sparql?format=csv&query=";
+    Map<String, List<String>> answers =
+        Map.of("", List.of("1,2"), "OPTIONAL", List.of("1,2", "3,"), "MINUS", List.of("3,"));
+    SmallCluster.await(
+        () ->
+            client
+                .get(target + Client.encode("SELECT * { ?s ?p ?o }") + "&cache=off")
+                .header("Hindsight-Served")
+                .equals("copy"));
+    whileStoreIsCutOff(
+        () ->
+            answers.forEach(
+                (clause, rows) -> {
+                  String query =
+                      target
+                          + Client.encode(
+                              "SELECT ?n ?m { ?s <urn:in-a> ?n "
+                                  + clause
+                                  + " { ?s <urn:in-b> ?m } }");
+                  Client.Reply copied = client.get(query).ok();
+                  assertEquals("copy", copied.header("Hindsight-Served"));
+                  assertEquals(rows, copied.body().lines().skip(1).sorted().toList());
+                  Client.Reply refused = wary.get(query);
+                  assertEquals("503 STORE_UNREACHABLE", refused.problem());
+                  assertTrue(refused.body().matches(".*store '?b\\b.*"), refused.body());
+                }));
   }
 
   @Test

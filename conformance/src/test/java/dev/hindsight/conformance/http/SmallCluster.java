@@ -40,6 +40,7 @@ final class SmallCluster implements AutoCloseable {
           .with(new LayoutChange.AddStore("a", Collections.nCopies(2, List.of("a"))))
           .with(new LayoutChange.AddStore("b", Collections.nCopies(2, List.of("b"))));
 
+  private static final long COPY_BYTES = 64 << 20;
   private static final List<String> HUB = List.of("hub");
 
   final LocalNetworks networks = new LocalNetworks();
@@ -85,14 +86,29 @@ final class SmallCluster implements AutoCloseable {
   Client unreadyGateway(String rootToken, List<String> origins, List<String> addresses) {
     String name = "gateway-" + parts.size();
     return start(
-        name, List.of(name), rootToken, new Policy(origins, addresses, List.of(), null), 64 << 20);
+        name,
+        List.of(name),
+        rootToken,
+        new Policy(origins, addresses, List.of(), null),
+        new CopySettings(COPY_BYTES, Set.of()));
+  }
+
+  /** Starts a gateway that may not copy one store, and returns once it is ready. */
+  Client gatewayNotCopying(String store) {
+    return gateways(
+            List.of("gateway-" + parts.size()), null, new CopySettings(COPY_BYTES, Set.of(store)))
+        .getFirst();
   }
 
   /** Starts gateways that know of each other, and returns once they are ready. */
   List<Client> gateways(List<String> names, String rootToken, long copyBytes) {
+    return gateways(names, rootToken, new CopySettings(copyBytes, Set.of()));
+  }
+
+  private List<Client> gateways(List<String> names, String rootToken, CopySettings copies) {
     Policy policy = new Policy(List.of(), List.of(), List.of(), null);
     List<Client> clients =
-        names.stream().map(name -> start(name, names, rootToken, policy, copyBytes)).toList();
+        names.stream().map(name -> start(name, names, rootToken, policy, copies)).toList();
     clients.forEach(client -> await(() -> client.get("/ready").status() == 200));
     return clients;
   }
@@ -111,7 +127,7 @@ final class SmallCluster implements AutoCloseable {
   }
 
   private Client start(
-      String name, List<String> all, String rootToken, Policy policy, long copyBytes) {
+      String name, List<String> all, String rootToken, Policy policy, CopySettings copies) {
     NettyNetwork network = networks.start(name, 2);
     String hash = rootToken == null ? null : GatewaySettings.hashToken(rootToken);
     GatewaySettings settings =
@@ -124,7 +140,7 @@ final class SmallCluster implements AutoCloseable {
             hash,
             null,
             policy,
-            new CopySettings(copyBytes, Set.of()));
+            copies);
     Gateway gateway =
         keep(
             Gateway.start(

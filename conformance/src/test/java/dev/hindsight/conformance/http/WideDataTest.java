@@ -35,6 +35,9 @@ class WideDataTest extends OnSmallCluster {
       loadQuads(source, longPredicates("a", 2100)).ok();
       loadQuads(source, longPredicates("b", 2100)).ok();
       loadQuads(source, lines(3000, i -> "<urn:s> <urn:p> _:o <urn:g" + i + ">")).ok();
+      // Nearly the longest term that there can be, and six times as long once it is escaped.
+      loadQuads(source, "<urn:s> <urn:escaped> \"" + "\u0001".repeat((16 << 20) - 16) + "\" .")
+          .ok();
 
       Client.Reply refused = loadQuads(source, longPredicates("c", 6000));
       assertEquals("400 LIMIT_EXCEEDED", refused.problem());
@@ -45,8 +48,10 @@ class WideDataTest extends OnSmallCluster {
       assertEquals(0, Main.run(new String[] {"restore", "--url", target.url(), backup}));
       String digest =
           "SELECT ?g (MD5(STR(?p)) AS ?name) (STRLEN(STR(?o)) AS ?size) { GRAPH ?g { ?s ?p ?o } }";
-      assertEquals(7200, target.rows(digest).size());
+      assertEquals(7201, target.rows(digest).size());
       assertEquals(source.rows(digest), target.rows(digest));
+      String escaped = "SELECT (MD5(?o) AS ?digest) { ?s <urn:escaped> ?o }";
+      assertEquals(source.rows(escaped), target.rows(escaped));
       assertEquals(
           source.get("/stores").json().findValues("graphs"),
           target.get("/stores").json().findValues("graphs"));
