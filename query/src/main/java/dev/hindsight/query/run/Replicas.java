@@ -29,6 +29,7 @@ final class Replicas {
   private static final int LOYALTY = 8;
   private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
+  private static final int SWAMPED_IN_FLIGHT = 16;
   private static final long MIRROR_PENALTY = 1L << 20;
   private static final long SLOW_PENALTY = 1L << 25;
   private static final long SILENT_PENALTY = 1L << 30;
@@ -149,6 +150,12 @@ final class Replicas {
 
     boolean isAnswering(long now) {
       return Stream.of(nodes).anyMatch(node -> node.isAnswering(now));
+    }
+
+    /** Whether they are at work, and each owes this loop a long line of replies. */
+    boolean areSwamped(long now) {
+      return isAnswering(now)
+          && Stream.of(nodes).allMatch(node -> node.inFlight.get() >= SWAMPED_IN_FLIGHT);
     }
 
     /** Whether its queue stands, while those of other shards do not. */

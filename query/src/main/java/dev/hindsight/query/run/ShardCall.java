@@ -31,6 +31,9 @@ final class ShardCall {
 
   private static final long TIMEOUT_MILLIS = 4000;
 
+  /** A burst can be admitted before any reply shows that its replicas are behind. */
+  private static final long MOST_QUEUEING_NANOS = 1_500_000_000;
+
   /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
   private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
 
@@ -158,6 +161,9 @@ final class ShardCall {
       if (attempts.isEmpty()) {
         failOver(now);
         continue;
+      }
+      if (timing && now - wantedNanos > MOST_QUEUEING_NANOS && copies.areSwamped(now)) {
+        throw overloaded();
       }
       long patience = patienceNanos(now);
       if (now - sentNanos >= patience) {
@@ -300,8 +306,7 @@ final class ShardCall {
       throw failure;
     }
     if (chosen < 0 && isOverdue(now) && !gettingReady && copies.isAnswering(now)) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
+      throw overloaded();
     }
     if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
       throw chosen >= 0
@@ -311,6 +316,11 @@ final class ShardCall {
     tried = 0;
     gettingReady = false;
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
+  }
+
+  private HindsightException overloaded() {
+    return new HindsightException(
+        ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
   }
 
   private boolean isOverdue(long now) {

@@ -72,4 +72,22 @@ class ReplicasTest {
     assertTrue(node.isAnswering(start));
     assertFalse(node.isAnswering(System.nanoTime() + 4000 * MILLI));
   }
+
+  @Test
+  void aShardIsSwampedOnlyWhenEveryReplicaHasALongLineAndOneIsAnswering() {
+    Replicas.Node first = new Replicas.Node("first");
+    Replicas.Node second = new Replicas.Node("second");
+    Replicas.Copies both = new Replicas.Copies(new Replicas.Node[] {first, second}, 2);
+    for (int i = 0; i < 40; i++) {
+      first.sent(start);
+    }
+    first.answered(start, true);
+    assertFalse(both.areSwamped(start));
+
+    for (int i = 0; i < 40; i++) {
+      second.sent(start);
+    }
+    assertTrue(both.areSwamped(start));
+    assertFalse(both.areSwamped(System.nanoTime() + 4000 * MILLI));
+  }
 }
