@@ -85,3 +85,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |
 | [Earlier runs](earlier-runs.md), [scale runs](scale-runs.md) | Nothing: they keep the measurements of earlier commits. |
+| Upgrades | [formats](formats.md): renaming the ledger's folder makes the first release stop, where a new label would have made it start empty |
