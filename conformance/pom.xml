@@ -84,4 +84,19 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <!-- One test process for every ten cores, and at least one. Each has ports of its own. -->
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.1C</forkCount>
+          <systemPropertyVariables>
+            <fork>${surefire.forkNumber}</fork>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

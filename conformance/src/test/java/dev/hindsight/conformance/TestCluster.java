@@ -19,6 +19,11 @@ import java.util.stream.IntStream;
 public final class TestCluster implements AutoCloseable {
   private static final int FIRST_PORT = 21_000;
   private static final int BLOCKS = 500;
+
+  /** Test processes that run side by side take different blocks. */
+  private static final int FORKS = 4;
+
+  private static final int FORK = Integer.getInteger("fork", 0) % FORKS;
   private static final int BLOCK_PORTS = 16;
 
   private final Path folder;
@@ -55,7 +60,8 @@ public final class TestCluster implements AutoCloseable {
   /** The first of sixteen free ports, below those that the system gives to outgoing connections. */
   public static int freePorts() {
     while (true) {
-      int first = FIRST_PORT + BLOCK_PORTS * ThreadLocalRandom.current().nextInt(BLOCKS);
+      int block = ThreadLocalRandom.current().nextInt(BLOCKS / FORKS) * FORKS + FORK;
+      int first = FIRST_PORT + BLOCK_PORTS * block;
       if (IntStream.range(first, first + BLOCK_PORTS).allMatch(TestCluster::isFree)) {
         return first;
       }
