@@ -188,6 +188,18 @@ cold cluster.
 | Load N triples, rdf | 28 | 7,240 |  |
 | Load N triples, jsonld | 38 | 20,663 |  |
 
+Seven tasks were added later. These are from one run of the same layout with two stores and serving copies allowed, on three cores of a shared machine whose other cores were busy. The first column ran on a cold cluster.
+
+| Task | N = 1,000 | N = 1,000,000 |
+|---|---:|---:|
+| GROUP BY with a trailing VALUES | 15 | 7.83 |
+| Look-up under GRAPH ?g with OPTIONAL | 3.92 | 0.76 |
+| COUNT for each predicate | 1.11 | 0.81 |
+| Which groups link to which | 0.98 | 537 |
+| COUNT DISTINCT of N names | 0.80 | 241 |
+| ORDER BY of N rows | 2.44 | 1,893 |
+| VALUES of N items | 1.54 | 3,529 |
+
 ## The long differential run
 
 It takes about 90 CPU-minutes, and `-DfirstWorld=N` sets its first seed. Seeds 20,000 to 29,999 on commit 9a6f860 gave 1,102,233 cases and no

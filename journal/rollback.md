@@ -10,7 +10,16 @@
 Only the last was built. A bulk write reaches every shard of its store with one byte of marking, so all keep the same version. Keeping costs that commit one flush.
 The rows travel on worker threads. The query path would have needed no new message, but gives long work a tenth of a loop.
 
-Rolling back 10 million triples took 107 s on three cores that also ran three replicas, a serving copy's build and a compiler, where loading them had taken 28 to 36 s. The aim of a minute was not shown.
+Rolling back 10 million triples took 107 s on three cores that also ran three replicas, a serving copy's build and a compiler, where loading them had taken 28 to 36 s. That figure did not come back without the compiler.
+These are single runs with three replicas and a serving copy allowed, on three cores of a shared machine, on other generated data, whose load took 24 s:
+
+| Rollback of 10 million triples | Elapsed | Gateway's CPU | The three replicas' CPU |
+|---|---:|---:|---:|
+| After a replacement, with 1 GB replica heaps, under a profiler | 30 s | 27 s | 49 s |
+| The next one | 27 s | 29 s | 43 s |
+| With 256 MB replica heaps, just restarted and still merging, under a profiler | 52 s | 36 s | 113 s |
+
+So nothing was changed. Of the gateway's samples 88% were in building segments, as in any load, and 7% in reading the kept rows. On the replica that gave them, that reading was 32%, preparing the new segments 19%, and merges 47%.
 
 A replacement clears the graphs that its snapshot knows, and conflicts with any new one, or a write that made a graph would survive in part. Its files stay prepared, so another attempt is cheap.
 

@@ -39,9 +39,34 @@ What is left is mostly cache misses: interning each term on its way in and out, 
 | | `SELECT DISTINCT ?o` | 38 s |
 | | `SELECT ?o ... ORDER BY DESC(?o)` | 36 s |
 
-The largest file was 480 MB. That is the ratio of 100 million triples to 3 GB, but the full size is not shown. One try at it, with one shard, three busy cores and the load's
-merges still running, was stopped after 400 s: `COUNT(DISTINCT ?o)` had overflowed the replica, started again at the gateway, and spilled 360 MB, waiting on the replica's reads.
-The next step is to choose the gateway from the start when the catalog's counts say that a grouping will not fit.
+The largest file was 480 MB.
+
+## 100 million triples
+
+One shard with one replica, 3 GB heaps, no serving copy, and three cores of a shared machine whose other cores were busy. One run each, so the times are hints. The load took 157 s.
+The count was right, and the sort's rows were counted and their order checked. A client looked up one triple about 17 times a second beside two of the runs, and every answer was right. Alone, its p99 was 9 ms.
+
+| Query | Elapsed | Gateway's CPU | Gateway's peak resident memory | On disk | Look-ups' p99, slowest |
+|---|---:|---:|---:|---:|---:|
+| `COUNT(DISTINCT ?o)`, 80 million values, while the load's 48 segments merged | 317 s | 312 s | 3,007 MiB | 2.0 GB | |
+| The same after the merge | 257 s | 289 s | 3,040 MiB | | 33 ms, 1,030 ms |
+| `ORDER BY ?o`, 4.7 GB of CSV, whose first byte came after 160 s | 277 s | 352 s | 2,840 MiB | 3.7 GB | 12 ms, 108 ms |
+
+Both are near the default `timeout` of 300 s, and these runs set a longer one. The gateway's loop is the limit. In the first run it was twice held for a second while it interned terms, once as their table grew.
+
+## A grouping that a replica cannot hold
+
+A store of one shard runs a whole grouping, and replicas do not spill. The count above used to be tried there first. I expected that to waste some seconds. In the one run of the old code it held the replica's loop after about half a minute,
+and the replica then **died** with `OutOfMemoryError`. The likely cause is that the set of a DISTINCT aggregate doubles first, and is charged to the query's limit afterwards.
+
+| Option | |
+|---|---|
+| The planner keeps groupings above a fixed size at the gateway | Not built. A gateway does not know a replica's heap, and in a replica a grouping works on ids and sends no terms. Any one bound is wrong for small or for large machines. |
+| **The fragment says what it needs, and the replica decides** | Chosen. A refusal costs one round trip, and leads to the restart at the gateway that was already there. The gateway's first spill came after 2 s. |
+
+The need is worked out from the catalog's counts, and only for a scan of whole predicates in one store with no `FROM`. Behind a join or a filter the counts are guesses, so those are still tried first.
+That leaves the death possible. In two tries with a `FILTER` the replica lived, but the attempt took about a minute, and once held its loop for a second. The set should be charged before it doubles.
+The catalog adds up the distinct objects of a load's parts and of predicates, so it can overstate them. A wrong refusal is slower, and gives the same answer.
 
 ## What failed
 
@@ -49,5 +74,5 @@ The next step is to choose the gateway from the start when the catalog's counts 
 - The first full-size sort killed a replica. A store of one shard ran the whole query, and ranking made about 200 bytes for each distinct term that nothing counted. The gateway had
   the same hole. Ranking is now counted, and a sort or DISTINCT with no small `LIMIT` stays at the gateway.
 - Doubling the set of a DISTINCT aggregate held an event loop for a second at that size. It now gives way.
-- Replicas do not spill. A grouping that overflows one starts again at the gateway, which wastes the first attempt.
+- Replicas do not spill. A grouping over a join or a filter that overflows one starts again at the gateway, which wastes the first attempt.
 - Terms are forgotten only between the pages of a plan's first step. One batch whose join leads to more distinct terms than fit still gets a 413.
