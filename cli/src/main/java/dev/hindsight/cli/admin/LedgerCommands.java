@@ -143,7 +143,7 @@ final class LedgerCommands {
                           .stream(),
                       Stream.of(config.settings().policy().asSetting()))
                   .toList()
-              : List.of();
+              : List.of(config.settings().policy().asSetting());
       awaitMembers(changer);
       long inDoubt =
           LedgerRebuild.run(
@@ -160,6 +160,8 @@ final class LedgerCommands {
       if (config.tls()) {
         System.out.println("Every token has ended, the root token too. This one has admin on '*':");
         System.out.println(token);
+      } else {
+        System.out.println("Every token has ended.");
       }
     }
   }

@@ -172,6 +172,11 @@ class QueriesTest extends OnSmallCluster {
                 .get(target + Client.encode("SELECT * { ?s ?p ?o }") + "&cache=off")
                 .header("Hindsight-Served")
                 .equals("copy"));
+    for (String oneGraph :
+        List.of("SELECT * { GRAPH <urn:g> { ?s ?p ?o } }", "SELECT * FROM <urn:g> { ?s ?p ?o }")) {
+      assertEquals(
+          "stores", client.get(target + Client.encode(oneGraph)).ok().header("Hindsight-Served"));
+    }
     whileStoreIsCutOff(
         () ->
             answers.forEach(
