@@ -8,6 +8,7 @@ import java.util.List;
 /** Passes on the first row of each group that has given argument values. */
 final class DistinctAccumulator implements Accumulator {
   private static final int BUCKETS_PER_CHECKPOINT = 1024;
+  private static final int LARGE_TABLE = 1 << 22;
 
   private final List<Formula> arguments;
   private final Accumulator inner;
@@ -95,6 +96,9 @@ final class DistinctAccumulator implements Accumulator {
 
   @Override
   public long bytesUsed() {
-    return (long) Integer.BYTES * table.length + inner.bytesUsed();
+    // A large table is charged for its successor before it doubles, or the heap could run out
+    // first.
+    boolean growsSoon = table.length >= LARGE_TABLE && 16L * size * key.length > 7L * table.length;
+    return (long) Integer.BYTES * table.length * (growsSoon ? 3 : 1) + inner.bytesUsed();
   }
 }
