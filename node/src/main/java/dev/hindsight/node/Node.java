@@ -59,8 +59,8 @@ public final class Node {
   /** A replica's data lies outside its heap, and needs the room that garbage would take. */
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
 
-  /** Of a machine's memory, for the serving copies on it. A gateway's heap takes up to 30%. */
-  private static final double COPY_SHARE = 0.55;
+  /** Of a machine, for its serving copies. The heap takes up to 30%, and the JVM about 10% more. */
+  private static final double COPY_SHARE = 0.45;
 
   /** The same beside a replica, whose segments take half as much as the heap, and more to merge. */
   private static final double COPY_SHARE_BESIDE_REPLICA = 0.4;
