@@ -65,3 +65,16 @@ was reported with an unknown outcome. I stopped there, since some disks had 4 GB
 
 A load now waits five minutes, and no copy is begun without room on the disk. The cause stays: loads are held back by memory, and should also be by the number of segments.
 The merge policy rewrites a segment for an eighth of its size, which suits readers and is far too eager during a long load.
+
+## The last runs
+
+[The manual's figures](../docs/figures.md#several-machines) are of db23975 on 16 machines, about the same on 240, 2e2b4cf on 48, and e8689f3 on 30 of eight cores.
+More than 256 machines shared the tunnel then, which delays a packet to a peer that has been silent for half a minute.
+
+- With `copies=off`, the default layout peaks at 2,500 on 16 machines, and 89dfa10's cells at 3,300. On 48 it is 3,900, where cells had 6,000. A cluster that will not use copies should still ask for cells.
+- On 240, three drivers held 11,250 a second for ten minutes, with a p50 of 17 to 18 ms, a p99 of 56 to 61 and 123 timeouts. The fourth could not start, because one of its gateways was dead.
+  The kernel had killed it, and another gateway died too. A copy of 55%, a heap of 30% and the JVM's own 10% left too little, so the copy now gets 45%.
+- On the 30 large machines, the first copy of 3.9 GB took 8 minutes, ending in one merge on one thread, and each doubling of its holders about 2 more.
+  A transfer asks for one chunk at a time.
+- There G1 paused for 10 to 21 ms twice a second at 45,000 queries a second, so I blamed it for a p99 of 48 at 15,000. With ZGC, in the first minutes after a restart, one driver saw 50 to 209 at 15,000
+  and 75 to 81 at 30,000: no better. The cause of that tail was not found.
