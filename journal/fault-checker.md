@@ -336,6 +336,65 @@ The worst was found by reading the code, and no run could have met it.
 - **A write that is seen and then dropped.** A rebuild may drop a write that was never acknowledged. A query could once see only what some replica had applied, which a rebuild keeps;
   now a copy can show it first. The checker would call that inexact, and was left so. It did not happen in five rebuilds.
 
+## The second release's last check
+
+It was made by a reader who had written none of the code or the checker, and the checker was not changed for it. Local runs had all four clients, `-Xmx` of 1,200 MB for gateways,
+and three cores with `--reads 60 --writes 15`, or four with the default rates (marked *). The machine's 32 cores were shared, at the load average shown, so many requests were refused. None had `--faketime`.
+
+| Name | Options |
+|---|---|
+| COPIES | `--nodes 4 --rebuilds 1 --faults miss-feed,spoil-copy,restart,gateway,rollback,flip,crash-all,split-shard,reload,store-life,mid-answer` |
+| GROUPS | `--nodes 4 --gateways 4 --shards 1 --copy-memory 1200k --served copy,mixed,forwarded,stores --rebuilds 2 --faults pause,partition,one-way,split,loss,delay,gateway,miss-feed,spoil-copy,reload,store-life` |
+| LEDGER | `--nodes 3 --no-copy gamma --served copy,mixed,stores --faults lost-ledger,rolled-back-ledger,lost-ledger-and-gateways,crash-and-lost-ledger,add-store,upset-change` |
+| SINGLE | `--nodes 0 --shards 1 --replicas 1 --gateways 4 --copy-memory 1200k --served copy,forwarded,stores --faults store-down,planners-down,flood,misleading` |
+| DISKS | `--relays 3 --loop-disks --faults full-disk,slow-disk,slow-leader,power-cut,decay,miss-feed,ledger-down` |
+| MACHINES | `--url`, on 16 one-core virtual machines with TLS and 20 million edges: 13 gateways with replicas, and the ledger. `--stores drugs,genes,targets --clients graphs,rights,tokens --reads 150 --writes 30` |
+
+In MACHINES a gateway and the ledger's leader were each killed and paused, and then all 16 lost power at once. In 9301 and 9302 a gateway and the leader also lost power alone. In 9302 and 9303 all replicas of one
+store were paused, and `bench run --rate 600` ran beside. In 9303 two ledger members were killed together, by mistake, so the ledger was down until after the power cut. No machine was cut off, and `--url` judges neither time nor availability.
+
+| Seed | Commit | Setting | Minutes | Load | Answers | Acknowledged writes | Result |
+|---|---|---|---|---|---|---|---|
+| 9205 | 1a61225 | SINGLE | 6 | 39 to 59 | 67,604 | 6,504 | **63 Available, 5 Writable, 2 Quick** |
+| 9206 | 1a61225 | DISKS | 6 | 43 to 61 | 43,152 | 5,880 | **1 Writable, 2 Quick** |
+| 9301 | A build from before 1a61225 | MACHINES | 7 | | 129,381 | 11,774 | Passed, but see the graphs below |
+| 9212 | dc3e0c8 | COPIES | 5 | 29 to 64 | 41,947 | 4,856 | Passed |
+| 9213 | dc3e0c8 | GROUPS* | 4 | 33 to 58 | 130,957 | 11,730 | **1 Writable** |
+| 9214 | dc3e0c8 | LEDGER | 5 | 29 to 65 | 27,351 | 3,437 | **4 Revoked** |
+| 9401 | 243b79b | Defaults* | 5 | 54 to 72 | 122,596 | 12,225 | Passed |
+| 9403 | 243b79b | GROUPS | 5 | 52 to 71 | 55,244 | 6,612 | **1 Writable, 2 Plans, 1 Copies** |
+| 9405 | 243b79b | SINGLE* | 5 | 19 to 61 | 209,472 | 18,101 | **1 Copies** |
+| 9406 | 243b79b | DISKS | 5 | 59 to 73 | 26,527 | 3,698 | **3 Writable** |
+| 9302 | 243b79b | MACHINES | 7 | | 118,532 | 10,647 | **113 Explicit** |
+| 9501 | 8942ad4 | Defaults* | 4 | 51 to 93 | 84,132 | 8,095 | **246 Quick, 1 Available** |
+| 9502 | 8942ad4 | COPIES | 5 | 14 to 93 | 37,886 | 5,023 | **1 Quick** |
+| 9503 | 8942ad4 | GROUPS | 4 | 17 to 93 | 49,828 | 5,730 | **12 Writable** |
+| 9504 | 8942ad4 | LEDGER* | 5 | 14 to 93 | 66,371 | 6,874 | Passed |
+| 9303 | 8942ad4 | MACHINES | 5 | | 71,890 | 6,215 | **1 Explicit** |
+
+SINGLE and DISKS were not run on 8942ad4.
+No answer was inexact, stale or leaked from a hidden store, and no acknowledged write was lost or applied twice.
+
+| Seeds | Seen | Cause | Since |
+|---|---|---|---|
+| 9214 | A revoked token worked again, after the ledger was rolled back and rebuilt | Without TLS, a rebuild kept the old ledger's tokens | 8942ad4. The same steps by hand give 200 before it and 401 after. |
+| 9301, 9302 | Reads and writes of one graph ran into their deadline, and took the gateways' time from others. A graph of one triple took 900 ms from a copy, and 68 from the stores. | A copy has no index by graph, and read all 20 million rows. Local runs have too little data to show it. | 8942ad4 asks the stores, and 504s before any fault fell from about 50 in 15 s to one or none, after the first 15 s |
+| 9205 | A flood on a replica that had just started gave 503s and 504s | A busy replica was called unreachable after 4 s | 243b79b; the flood of 9405 passed |
+| 9205, 9206, 9501, 9502 | 429s took over 3 s. In 9501 a scan was also broken off. | Not traced. | **Open** |
+| 9205, 9206, 9213, 9403, 9406, 9503 | Conditional updates got a 504 and not a 429, in 9406 on a warm cluster. In 9503 a load also ran out of time. | [Waits under overload](long-updates.md) | **Open** |
+| 9403 | One gateway used no copy for over 20 s, and one shape's median was twice the stores' baseline | The data outgrew `--copy-memory`. Builds did not fit, and the groups changed in five rounds running. | **Open** |
+| 9405 | One gateway used no copy 60 to 65 s into the run | Probably the checker: it counts the first calm minute from its own start, and the load began at about 45 s | Left as it is |
+| 9302, 9303 | After the power cut, errors named the store `literature`, as the manual says they may | The checker knows only the stores of `--stores` | Left as it is |
+
+After a power cut of all machines, writes came back in 33 s (9301). The copies were built anew, which took two to four minutes, and the stores answered meanwhile, with many refusals.
+In 9303, while one store was paused and the ledger was down, about 440 refusals took over 3 s; `--url` does not judge that.
+
+By hand: on dc3e0c8 a `--no-copy` store's text was in no folder of a gateway or of the ledger, while another store's was in all. On 8942ad4 a copy left from a wiped cluster was not used.
+The three planted bugs were caught again on dc3e0c8, with 92, 2,846 and 137 wrong answers (seeds 9217 to 9219).
+
+Reading the checker's changes for copies found no older check loosened. Three of the new ones are lax: after a rebuild, every 401 to a token for some stores is excused; one answer from a copy shows that a gateway uses them;
+and a gateway's last read stops unremarked at its first failure. Nothing checks that a pause moves no data, that a lost zone leaves holders, or that a copy keeps within its limit.
+
 ## Failures with relays
 
 One run of `LedgerLoad` with seven relays [had 1,566 failures](scale.md#relays), at a load average of 126, and kept no causes.
