@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's rows sorted by predicate, key, value and tag. Forward, keys are subjects and values
@@ -45,7 +46,7 @@ final class Adjacency {
   final Column keys;
   private final Column starts;
   final Column values;
-  private final Column tags;
+  final Column tags;
   private final SegmentBytes file;
   private final int[] predicates;
 
@@ -177,6 +178,9 @@ final class Adjacency {
     private int lastValue;
     private boolean repeatsTriples;
 
+    /** Hears of each row's graph. */
+    GraphIndex.@Nullable Writer byGraph;
+
     /** The table is scratch, with room for every term. */
     Writer(StoredFile.Output output, boolean tagged, Ints partKeys) {
       this.partKeys = partKeys;
@@ -205,6 +209,9 @@ final class Adjacency {
       partRowCount++;
       if (tagged) {
         tags.add(tag);
+        if (byGraph != null) {
+          byGraph.add(tag >>> 1);
+        }
       }
     }
 

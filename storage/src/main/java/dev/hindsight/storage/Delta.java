@@ -56,6 +56,9 @@ final class Delta {
   private long termBytes;
   private boolean hasClears;
 
+  /** The first entry that cleared every graph. */
+  private int allClearedBy;
+
   Delta(int capacity) {
     this.capacity = capacity;
     int buckets = Integer.highestOneBit(2 * capacity - 1);
@@ -104,6 +107,20 @@ final class Delta {
       clearedBy[id] = size;
     }
     hasClears = true;
+    if (graph.equals(ShardChange.EVERY_GRAPH)) {
+      clearAll();
+    }
+  }
+
+  private void clearAll() {
+    for (int entry = 1; entry < size; entry++) {
+      if (overriddenBy[entry] == 0) {
+        overriddenBy[entry] = size;
+      }
+    }
+    if (allClearedBy == 0) {
+      allClearedBy = size;
+    }
   }
 
   void put(Quad quad, boolean deleted) {
@@ -242,8 +259,13 @@ final class Delta {
     }
 
     @Override
+    public boolean clearsAll() {
+      return clearing && hasHappened(allClearedBy);
+    }
+
+    @Override
     public boolean clears(int graph) {
-      return hasHappened(clearedBy[graph]);
+      return hasHappened(clearedBy[graph]) || clearsAll();
     }
 
     @Override

@@ -1,46 +1,81 @@
 package dev.hindsight.storage;
 
-import java.util.Arrays;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.storage.Tables.Ints;
+import java.io.IOException;
 
 /**
- * A segment's forward rows by graph, in the heap. It is built when a graph among many is first
- * read, a step at a time by whichever readers wait for it.
+ * For each graph of a segment, the blocks of forward rows in which it occurs. So a large graph
+ * costs about a byte for each block, and a small one a few bytes for each row. The columns are each
+ * graph's first entry, and the entries.
  */
 final class GraphIndex {
-  private static final int ROWS_PER_STEP = 256;
+  static final int BLOCK_ROWS = 128;
 
-  private final Segment segment;
+  private final Column starts;
+  final Column blocks;
 
-  /** By graph number, where its rows end so far. Once built, that is where the next one's start. */
-  private final int[] ends;
-
-  private final int[] rows;
-  private int placed;
-
-  GraphIndex(Segment segment) {
-    this.segment = segment;
-    ends = new int[segment.graphs.size()];
-    for (int number = 1; number < ends.length; number++) {
-      ends[number] = ends[number - 1] + (int) segment.graphs.get(number - 1).rows();
-    }
-    rows = new int[(int) segment.rowCount];
+  GraphIndex(SegmentBytes file, Decoder metadata) {
+    starts = new Column(file, metadata);
+    blocks = new Column(file, metadata);
   }
 
-  /** The rows of some graphs, given by their distinct numbers, in order. */
-  int[] rowsOf(int[] numbers, Runnable pause) {
-    while (!step()) {
-      pause.run();
-    }
-    return Arrays.stream(numbers)
-        .flatMap(number -> Arrays.stream(rows, number == 0 ? 0 : ends[number - 1], ends[number]))
-        .sorted()
-        .toArray();
+  /**
+   * Where the ascending blocks of a graph start, by its number, and those of the one before end.
+   */
+  int start(int graph) {
+    return starts.get(graph);
   }
 
-  private synchronized boolean step() {
-    for (int end = Math.min(rows.length, placed + ROWS_PER_STEP); placed < end; placed++) {
-      rows[ends[segment.forward.tag(placed) >>> 1]++] = placed;
+  /** Takes the graph of each forward row, in order. */
+  static final class Writer {
+    private final int graphs;
+
+    /** By graph, where its room starts, and how much of that is used. */
+    private final Ints places;
+
+    private final Ints blocks;
+    private int row;
+    private int lastGraph;
+
+    Writer(SegmentGraphs outline, Tables tables) {
+      graphs = outline.size();
+      places = tables.ints(2 * graphs);
+      int blockCount = Math.toIntExact(Math.ceilDiv(outline.rowCount(), BLOCK_ROWS));
+      int room = 0;
+      for (int graph = 0; graph < graphs; graph++) {
+        places.set(2 * graph, room);
+        room += Math.min(blockCount, outline.rows[graph]);
+      }
+      blocks = tables.ints(room);
     }
-    return placed == rows.length;
+
+    void add(int graph) {
+      if (graph != lastGraph || row % BLOCK_ROWS == 0) {
+        lastGraph = graph;
+        int used = places.get(2 * graph + 1);
+        int end = places.get(2 * graph) + used;
+        if (used == 0 || blocks.get(end - 1) != row / BLOCK_ROWS) {
+          blocks.set(end, row / BLOCK_ROWS);
+          places.set(2 * graph + 1, used + 1);
+        }
+      }
+      row++;
+    }
+
+    void finish(StoredFile.Output output, Encoder metadata) throws IOException {
+      Column.Writer starts = new Column.Writer(output);
+      Column.Writer entries = new Column.Writer(output);
+      for (int graph = 0; graph < graphs; graph++) {
+        starts.add(entries.size());
+        for (int entry = 0; entry < places.get(2 * graph + 1); entry++) {
+          entries.add(blocks.get(places.get(2 * graph) + entry));
+        }
+      }
+      starts.add(entries.size());
+      starts.finish(metadata);
+      entries.finish(metadata);
+    }
   }
 }

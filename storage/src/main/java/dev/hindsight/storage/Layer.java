@@ -29,6 +29,10 @@ interface Layer {
 
   boolean hasClears();
 
+  /** Whether it clears {@link ShardChange#EVERY_GRAPH}. */
+  boolean clearsAll();
+
+  /** The ordinal is 0 for a graph that this layer does not name. */
   boolean clears(int graph);
 
   /** False only if no row is in the graph. */

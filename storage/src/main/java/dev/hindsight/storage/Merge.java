@@ -4,7 +4,6 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -133,7 +132,7 @@ final class Merge implements SegmentWriter.Content {
   private final List<Source> sources;
   private final BitSet droppedSubjects = new BitSet();
   private final BitSet usedTerms = new BitSet();
-  private final List<Segment.Graph> graphs = new ArrayList<>();
+  private final SegmentGraphs graphs;
 
   /** Final ordinals, by ordinal in the union of the dictionaries. */
   private final Ints ordinals;
@@ -164,7 +163,7 @@ final class Merge implements SegmentWriter.Content {
             .sorted()
             .distinct()
             .toArray();
-    long[] graphRows = markUsedTerms(allGraphs);
+    int[] graphRows = markUsedTerms(allGraphs);
     BitSet cleared = neededClears();
     usedTerms.or(cleared);
     ordinals = tables.ints(unionSize + 1);
@@ -173,14 +172,21 @@ final class Merge implements SegmentWriter.Content {
       ordinals.set(term, ++count);
     }
     int kept = 0;
+    BitSet clearedNumbers = new BitSet();
     for (int i = 0; i < allGraphs.length; i++) {
       int graph = allGraphs[i];
       if (graphRows[i] > 0 || cleared.get(graph)) {
-        graphs.add(new Segment.Graph(ordinals.get(graph), graphRows[i], cleared.get(graph)));
+        clearedNumbers.set(kept, cleared.get(graph));
+        graphRows[kept] = graphRows[i];
         allGraphs[kept++] = graph;
       }
     }
     unionGraphs = Arrays.copyOf(allGraphs, kept);
+    graphs =
+        new SegmentGraphs(
+            Arrays.stream(unionGraphs).map(ordinals::get).toArray(),
+            Arrays.copyOf(graphRows, kept),
+            clearedNumbers);
   }
 
   private void unite(LongPredicate subjects) {
@@ -207,8 +213,8 @@ final class Merge implements SegmentWriter.Content {
   }
 
   /** Also counts the rows of each graph. */
-  private long[] markUsedTerms(int[] allGraphs) throws IOException {
-    long[] graphRows = new long[allGraphs.length];
+  private int[] markUsedTerms(int[] allGraphs) throws IOException {
+    int[] graphRows = new int[allGraphs.length];
     forEachRow(
         false,
         source -> {
@@ -225,11 +231,11 @@ final class Merge implements SegmentWriter.Content {
   private BitSet neededClears() {
     BitSet cleared = new BitSet();
     for (Source source : sources) {
-      for (Segment.Graph graph : source.segment.graphs) {
-        if (graph.cleared() && around.mayHaveRowsBelow(source.level, graph.ordinal())) {
-          cleared.set(source.merged.get(graph.ordinal()));
-        }
-      }
+      SegmentGraphs own = source.segment.graphs;
+      own.cleared.stream()
+          .map(number -> own.ordinals[number])
+          .filter(graph -> around.mayHaveRowsBelow(source.level, graph))
+          .forEach(graph -> cleared.set(source.merged.get(graph)));
     }
     return cleared;
   }

@@ -50,21 +50,16 @@ final class MergePolicy {
     long spacing = Math.max(1, segment.rowCount / SAMPLED_ROWS);
     Slice name = new Slice();
     Slice scratch = new Slice();
-    long passed = 0;
     long hidden = 0;
-    for (Segment.Graph graph : segment.graphs) {
-      long samples = (passed + graph.rows()) / spacing - passed / spacing;
-      passed += graph.rows();
-      if (samples > 0) {
-        segment.read(graph.ordinal(), name);
-        if (clearing.stream()
-            .anyMatch(
-                newer ->
-                    newer.clears(
-                        newer.find(
-                            name.hash(), name.array(), name.offset(), name.length(), scratch)))) {
-          hidden += samples * spacing;
-        }
+    for (long row = spacing - 1; row < segment.rowCount; row += spacing) {
+      segment.read(segment.graphOrdinals[segment.forward.tag((int) row) >>> 1], name);
+      if (clearing.stream()
+          .anyMatch(
+              newer ->
+                  newer.clears(
+                      newer.find(
+                          name.hash(), name.array(), name.offset(), name.length(), scratch)))) {
+        hidden += spacing;
       }
     }
     return hidden;

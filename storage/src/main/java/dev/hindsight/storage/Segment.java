@@ -3,13 +3,12 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import java.io.IOException;
-import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,18 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A layer in a file, read from {@link SegmentMemory}. The body is the {@link Dictionary}, the
- * forward and backward {@link Adjacency}, the metadata that locates them and lists the graphs, and
- * eight bytes giving the metadata's position. The memory lasts until the last holder releases it,
- * even if the file goes.
+ * forward and backward {@link Adjacency}, the {@link GraphIndex}, the metadata that locates them
+ * and lists the graphs, and eight bytes giving the metadata's position. The memory lasts until the
+ * last holder releases it, even if the file goes.
  */
 final class Segment implements Layer {
   static final int MARKER = 0x47455348; // "HSEG"
   static final String SUFFIX = ".segment";
 
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
-
-  /** A graph of a segment: its term, its number of rows, and whether it is cleared below. */
-  record Graph(int ordinal, long rows, boolean cleared) {}
 
   final Path path;
   final int checksum;
@@ -41,20 +37,25 @@ final class Segment implements Layer {
   final Dictionary dictionary;
   final Adjacency forward;
   final Adjacency backward;
-  final List<Graph> graphs;
+  final SegmentGraphs graphs;
+
+  /** Null for one graph, and in a file that was written without. */
+  final @Nullable GraphIndex graphIndex;
+
   final int[] graphOrdinals;
   final long rowCount;
   final boolean hasDeletions;
   final boolean repeatsTriples;
 
   private final boolean hasClears;
+  private final boolean clearsAll;
 
   /** By predicate's part, its distinct triples once someone has counted them, and until then 0. */
   final AtomicIntegerArray tripleCounts;
 
   private final SegmentBytes file;
   private final AtomicInteger holders = new AtomicInteger(1);
-  private SoftReference<@Nullable GraphIndex> graphIndex = new SoftReference<>(null);
+
   private volatile FileTime checkedStamp;
   private volatile long checkedNanos = System.nanoTime();
 
@@ -73,12 +74,18 @@ final class Segment implements Layer {
     forward = new Adjacency(file, metadata);
     backward = new Adjacency(file, metadata);
     tripleCounts = new AtomicIntegerArray(forward.parts.length);
-    graphs = metadata.list(in -> new Graph(in.natural(), in.number(), in.bool()));
+    graphs = SegmentGraphs.decode(metadata);
     hasDeletions = metadata.bool() || negated;
     repeatsTriples = metadata.bool();
-    graphOrdinals = graphs.stream().mapToInt(Graph::ordinal).toArray();
-    rowCount = graphs.stream().mapToLong(Graph::rows).sum();
-    hasClears = graphs.stream().anyMatch(Graph::cleared);
+    graphIndex = metadata.hasMore() ? new GraphIndex(file, metadata) : null;
+    graphOrdinals = graphs.ordinals;
+    rowCount = graphs.rowCount();
+    hasClears = !graphs.cleared.isEmpty();
+    Term every = ShardChange.EVERY_GRAPH;
+    clearsAll =
+        hasClears
+            && isCleared(
+                dictionary.find(every.hash(), every.bytes(), 0, every.bytes().length, new Slice()));
   }
 
   /** Checks a file in full, makes it durable and loads it. The caller is its one holder. */
@@ -195,29 +202,24 @@ final class Segment implements Layer {
   }
 
   @Override
+  public boolean clearsAll() {
+    return clearsAll;
+  }
+
+  @Override
   public boolean clears(int graph) {
-    int number = Arrays.binarySearch(graphOrdinals, graph);
-    return number >= 0 && graphs.get(number).cleared;
+    return clearsAll || isCleared(graph);
   }
 
-  /** It is made again if the heap has had no room for it. */
-  synchronized GraphIndex graphIndex() {
-    GraphIndex index = graphIndex.get();
-    if (index == null) {
-      index = new GraphIndex(this);
-      graphIndex = new SoftReference<>(index);
-    }
-    return index;
-  }
-
-  long rowsIn(int graph) {
-    int number = Arrays.binarySearch(graphOrdinals, graph);
-    return number < 0 ? 0 : graphs.get(number).rows;
+  private boolean isCleared(int graph) {
+    int number = graphs.numberOf(graph);
+    return number >= 0 && graphs.cleared.get(number);
   }
 
   @Override
   public boolean mayHaveRowsIn(int graph) {
-    return rowsIn(graph) > 0;
+    int number = graphs.numberOf(graph);
+    return number >= 0 && graphs.rows[number] > 0;
   }
 
   @Override

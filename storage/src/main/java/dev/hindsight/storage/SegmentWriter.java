@@ -4,16 +4,11 @@ import dev.hindsight.core.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 
 /** Streams sorted content into a {@link Segment} file. */
 final class SegmentWriter {
-  /**
-   * What must be known of a segment before it is written.
-   *
-   * @param graphs in order of ordinal. A row's tag names a graph by its place here
-   */
-  record Outline(int termCount, List<Segment.Graph> graphs, boolean hasDeletions) {}
+  /** What must be known of a segment before it is written. */
+  record Outline(int termCount, SegmentGraphs graphs, boolean hasDeletions) {}
 
   /** What goes into a segment, in the segment's own ordinals. */
   interface Content {
@@ -36,21 +31,22 @@ final class SegmentWriter {
       writeTerms(output, content, metadata);
       boolean tagged = outline.hasDeletions() || outline.graphs().size() > 1;
       Tables.Ints keys = tables.ints(outline.termCount());
+      GraphIndex.Writer byGraph =
+          outline.graphs().size() > 1 ? new GraphIndex.Writer(outline.graphs(), tables) : null;
       boolean repeatsTriples = false;
       for (boolean backward : new boolean[] {false, true}) {
         Adjacency.Writer rows = new Adjacency.Writer(output, tagged, keys);
+        rows.byGraph = backward ? null : byGraph;
         content.writeRows(backward, rows);
         rows.finish(metadata);
         repeatsTriples = rows.repeatsTriples();
       }
-      metadata
-          .list(
-              outline.graphs(),
-              (out, graph) ->
-                  out.number(graph.ordinal()).number(graph.rows()).bool(graph.cleared()))
-          .bool(outline.hasDeletions())
-          .bool(repeatsTriples)
-          .fixed(output.position());
+      outline.graphs().encode(metadata);
+      metadata.bool(outline.hasDeletions()).bool(repeatsTriples);
+      if (byGraph != null) {
+        byGraph.finish(output, metadata);
+      }
+      metadata.fixed(output.position());
       output.buffer().raw(metadata.array(), 0, metadata.size());
       output.finish();
       return path;

@@ -26,6 +26,9 @@ public record ShardChange(
     List<Quad> inserts,
     List<Path> subtractedSegments,
     List<Path> addedSegments) {
+  /** Clearing this clears all graphs. No IRI is empty. */
+  public static final Term EVERY_GRAPH = Term.iri("");
+
   public static final ShardChange NONE = of(List.of(), List.of(), List.of());
 
   /** A change without segments. */

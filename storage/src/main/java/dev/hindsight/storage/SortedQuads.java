@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ final class SortedQuads implements SegmentWriter.Content {
   /** By ordinal, the order in which they are read. */
   private final long[] hashes;
 
-  private final List<Segment.Graph> graphs = new ArrayList<>();
+  private final SegmentGraphs graphs;
   private final List<Run> runs = new ArrayList<>();
   private final long[] rows;
   private boolean sortedBackward;
@@ -47,16 +48,14 @@ final class SortedQuads implements SegmentWriter.Content {
     int[] graphOrdinals = buffer.graphs.stream().map(id -> ordinals[id]).sorted().toArray();
     rows = new long[buffer.size];
     int[] ends = groupByPredicate(buffer, graphOrdinals);
-    long[] graphRows = new long[graphOrdinals.length];
+    int[] graphRows = new int[graphOrdinals.length];
     for (int predicate = 1; predicate < ordinals.length; predicate++) {
       if (ends[predicate] > ends[predicate - 1]) {
         runs.add(sortDistinct(predicate, ends[predicate - 1], ends[predicate], graphRows));
       }
     }
-    for (int i = 0; i < graphOrdinals.length; i++) {
-      boolean cleared = buffer.cleared.get(idsByOrdinal[graphOrdinals[i]]);
-      graphs.add(new Segment.Graph(graphOrdinals[i], graphRows[i], cleared));
-    }
+    graphs = new SegmentGraphs(graphOrdinals, graphRows, new BitSet());
+    buffer.cleared.stream().forEach(id -> graphs.cleared.set(graphs.numberOf(ordinals[id])));
   }
 
   /** A counting sort. Returns where each predicate's rows end. */
@@ -77,7 +76,7 @@ final class SortedQuads implements SegmentWriter.Content {
     return next;
   }
 
-  private Run sortDistinct(int predicate, int from, int to, long[] graphRows) {
+  private Run sortDistinct(int predicate, int from, int to, int[] graphRows) {
     Arrays.sort(rows, from, to);
     int end = from;
     for (int i = from; i < to; i++) {
@@ -164,8 +163,8 @@ final class SortedQuads implements SegmentWriter.Content {
     return new SegmentBuilder.Built(
         List.of(file),
         new LoadStatistics(
-            graphs.stream().mapToLong(Segment.Graph::rows).sum(),
-            graphs.stream().map(graph -> term(graph.ordinal())).collect(Collectors.toSet()),
+            graphs.rowCount(),
+            Arrays.stream(graphs.ordinals).mapToObj(this::term).collect(Collectors.toSet()),
             predicates));
   }
 

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Slice;
 import java.util.Arrays;
 import java.util.List;
 
@@ -33,6 +34,15 @@ final class Stack {
     taller.layers[layers.length] = layer;
     taller.links[layers.length] = link;
     return taller;
+  }
+
+  /** The lowest level that has not been cleared as a whole. */
+  int floor() {
+    int level = layers.length - 1;
+    while (level > 0 && !layers[level].clearsAll()) {
+      level--;
+    }
+    return Math.max(0, level);
   }
 
   List<Layer> list() {
@@ -96,6 +106,10 @@ final class Stack {
 
   /** False only if clearing a graph would do nothing to the layers below a level. */
   boolean mayHaveRowsBelow(int below, int graph) {
+    byte[] every = ShardChange.EVERY_GRAPH.bytes();
+    if (graph == terms.find(every, 0, every.length, new Slice())) {
+      return below > 0;
+    }
     for (int level = 0; level < below; level++) {
       int ordinal = links[level].ordinal(graph);
       if (ordinal != 0 && layers[level].mayHaveRowsIn(ordinal)) {

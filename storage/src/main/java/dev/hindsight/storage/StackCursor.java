@@ -22,6 +22,7 @@ final class StackCursor implements ShardView.Cursor {
   private record Triple(int subject, int predicate, int object) {}
 
   private final Stack stack;
+  private final int floor;
 
   /** The graphs that any seek may read; null for all. */
   private final @Nullable GraphFilter readable;
@@ -73,6 +74,7 @@ final class StackCursor implements ShardView.Cursor {
   StackCursor(Stack stack, @Nullable GraphFilter readable) {
     this.readable = readable;
     this.stack = stack;
+    floor = stack.floor();
     cursors = new Layer.Rows[2 * stack.layers.length];
     active = new int[stack.layers.length];
     standing = new boolean[active.length];
@@ -114,7 +116,7 @@ final class StackCursor implements ShardView.Cursor {
     }
     picked = null;
     activeCount = 0;
-    for (int level = 0; level < active.length; level++) {
+    for (int level = floor; level < active.length; level++) {
       Layer.Rows rows = seekLevel(level, false, subject, predicate, object);
       if (rows != null && graphs != null) {
         rows = pick(level, rows, graphs);

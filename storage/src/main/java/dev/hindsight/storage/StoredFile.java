@@ -19,7 +19,9 @@ import java.util.zip.CRC32C;
  * and a CRC-32C of all that. Each of the three numbers is four bytes, little-endian.
  */
 final class StoredFile {
-  static final int FORMAT = 1;
+  /** Format 1 has no {@link GraphIndex}, and never clears every graph. */
+  static final int FORMAT = 2;
+
   static final int HEADER_BYTES = 8;
   static final int FOOTER_BYTES = 4;
   static final ValueLayout.OfLong LONG =
@@ -59,10 +61,10 @@ final class StoredFile {
         throw damaged(path, "it is another kind of file");
       }
       int format = Integer.reverseBytes(file.readInt());
-      if (format != FORMAT) {
+      if (format < 1 || format > FORMAT) {
         throw new HindsightException(
             ErrorCode.UNSUPPORTED,
-            "%s has format %d, but this program reads format %d: use a newer Hindsight"
+            "%s has format %d, but this program reads formats up to %d: use a newer Hindsight"
                 .formatted(path, format, FORMAT));
       }
       return (int) checksum.getValue();

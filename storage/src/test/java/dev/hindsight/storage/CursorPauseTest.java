@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class CursorPauseTest {
   }
 
   @Test
-  void whileLookingForOneGraphOrTryingEveryPredicate() {
+  void whileLookingForGraphsOrTryingEveryPredicate() {
     try (ShardStore store = ShardStore.open(folder.resolve("store"))) {
       List<Quad> quads =
           IntStream.range(0, ROWS)
@@ -70,17 +71,29 @@ class CursorPauseTest {
               .toList();
       store.apply(1, Quads.loading(folder, quads));
       Term wanted = Term.iri("urn:7");
-      for (boolean byGraph : new boolean[] {true, false}) {
-        assertTrue(
-            pauses(
-                    store,
-                    (view, cursor) -> {
-                      int id = Quads.find(view, wanted);
-                      cursor.seekQuads(byGraph ? 0 : id, 0, 0, byGraph ? new int[] {id} : null);
-                      assertEquals(1, Quads.drain(view, cursor, 10).size());
-                    })
-                > ROWS / 1000);
-      }
+      IntFunction<BiConsumer<ShardView, ShardView.Cursor>> firstGraphs =
+          count ->
+              (view, cursor) -> {
+                int[] graphs =
+                    quads.stream()
+                        .limit(count)
+                        .mapToInt(quad -> Quads.find(view, quad.graph()))
+                        .sorted()
+                        .toArray();
+                cursor.seekQuads(0, 0, 0, graphs);
+                assertEquals(count, Quads.drain(view, cursor, 10).size());
+              };
+      assertEquals(0, pauses(store, firstGraphs.apply(3)), "the index spares the scan");
+      assertTrue(pauses(store, firstGraphs.apply(ROWS / 50)) > 0);
+      assertTrue(pauses(store, firstGraphs.apply(ROWS / 10)) > ROWS / 1000);
+      assertTrue(
+          pauses(
+                  store,
+                  (view, cursor) -> {
+                    cursor.seekQuads(Quads.find(view, wanted), 0, 0, null);
+                    assertEquals(1, Quads.drain(view, cursor, 10).size());
+                  })
+              > ROWS / 1000);
     }
   }
 }

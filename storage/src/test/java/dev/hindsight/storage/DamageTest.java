@@ -99,14 +99,14 @@ class DamageTest {
     Path folder = shard();
     for (Path file : Quads.files(folder)) {
       byte[] sound = Files.readAllBytes(file);
-      ByteBuffer newer = ByteBuffer.wrap(sound.clone()).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 2);
+      ByteBuffer newer = ByteBuffer.wrap(sound.clone()).order(ByteOrder.LITTLE_ENDIAN).putInt(4, 9);
       CRC32C checksum = new CRC32C();
       checksum.update(newer.array(), 0, sound.length - 4);
       Files.write(file, newer.putInt(sound.length - 4, (int) checksum.getValue()).array());
       HindsightException failure =
           assertThrows(HindsightException.class, () -> ShardStore.open(folder));
       assertEquals(ErrorCode.UNSUPPORTED, failure.code());
-      assertTrue(failure.getMessage().contains("format 2"));
+      assertTrue(failure.getMessage().contains("format 9"));
       Files.write(file, sound);
     }
   }

@@ -44,7 +44,7 @@ class ModelTest {
   void everyPatternMatchesTheModelThroughVersionsMergesAndRestarts(int seed) {
     random = new Random(seed);
     termCount = new int[] {6, 40, 150}[seed % 3];
-    graphCount = new int[] {1, 2, 3, 20}[seed % 4];
+    graphCount = new int[] {1, 2, 3, 20, 2000}[seed % 5];
     Path folder = directory.resolve("shard");
     ShardStore store = ShardStore.open(folder);
     apply(store, ShardChange.NONE.withSegments(List.of(), segments(12_000)));
@@ -98,7 +98,10 @@ class ModelTest {
       }
     }
     Set<Quad> quads = new HashSet<>(history.lastEntry().getValue());
-    quads.removeIf(quad -> change.clearedGraphs().contains(quad.graph()));
+    quads.removeIf(
+        quad ->
+            change.clearedGraphs().contains(quad.graph())
+                || change.clearedGraphs().contains(ShardChange.EVERY_GRAPH));
     change.subtractedSegments().forEach(file -> contents.get(file).forEach(quads::remove));
     change.deletes().forEach(quads::remove);
     quads.addAll(change.inserts());
@@ -112,6 +115,9 @@ class ModelTest {
   private ShardChange change() {
     int most = random.nextInt(40) == 0 ? 9000 : random.nextInt(6) == 0 ? 300 : 6;
     List<Term> cleared = random.nextInt(12 + 60 / graphCount) == 0 ? List.of(graph()) : List.of();
+    if (history.size() > 30 && random.nextInt(20) == 0) {
+      cleared = List.of(ShardChange.EVERY_GRAPH);
+    }
     Encoder out = new Encoder();
     ShardChange small =
         ShardChange.of(cleared, quads(random.nextInt(most)), quads(random.nextInt(most)));

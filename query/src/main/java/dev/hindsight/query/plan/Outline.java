@@ -1,6 +1,5 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
@@ -95,26 +94,6 @@ public final class Outline {
                   case Operation.Service _ -> false;
                   default -> true;
                 });
-  }
-
-  /**
-   * Whether a pattern may list all triples of particular graphs. A copy has no index by graph, and
-   * would read every store's rows to find them.
-   */
-  public boolean scansGraphs(Dataset dataset) {
-    for (int item = 0; item < items.size(); item++) {
-      if (pattern(item)
-              instanceof
-              Pattern(Operand.Variable _, Operand.Variable _, Operand.Variable _, var graph)
-          && switch (graph) {
-            case null -> dataset.defaultGraphs() != null;
-            case Operand.Variable _ -> dataset.namedGraphs() != null;
-            default -> true;
-          }) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether a copy covers all that this reads of some stores. */

@@ -128,9 +128,7 @@ public final class QueryEngine {
             : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
     for (int attempt = 1; ; attempt++) {
       ServingCopy.State copy =
-          transaction == null && !plan.outline().scansGraphs(query.dataset())
-              ? query.copy().at(query.catalog())
-              : ServingCopy.State.NONE;
+          transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
       PreparedPlan.Compiled compiled =
           plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
       ShardView view = open(copy, compiled.built(), query);
