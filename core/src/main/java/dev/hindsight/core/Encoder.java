@@ -2,6 +2,9 @@ package dev.hindsight.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -10,6 +13,8 @@ import java.util.function.BiConsumer;
 public final class Encoder {
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_SPARE_BYTES = 64 << 10;
 
   /** For a message that is built and then copied out. */
@@ -58,9 +63,8 @@ public final class Encoder {
   /** Eight bytes, for hashes and random ids. */
   public Encoder fixed(long value) {
     ensure(Long.BYTES);
-    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-      array[size++] = (byte) (value >>> shift);
-    }
+    LONGS.set(array, size, value);
+    size += Long.BYTES;
     return this;
   }
 

@@ -137,6 +137,25 @@ final class Adjacency {
     return part.hasOneRowPerKey() ? part.firstRow + index - part.firstKey : starts.get(index);
   }
 
+  /** The same for some neighbouring keys. */
+  void readStarts(Part part, int index, int[] into, int count) {
+    if (part.hasOneRowPerKey()) {
+      for (int i = 0; i < count; i++) {
+        into[i] = part.firstRow + index + i - part.firstKey;
+      }
+    } else {
+      starts.read(index, into, 0, count);
+    }
+  }
+
+  void readTags(int row, int[] into, int count) {
+    if (tagged) {
+      tags.read(row, into, 0, count);
+    } else {
+      Arrays.fill(into, 0, count, 0);
+    }
+  }
+
   /** Among some keys, by their indexes, the one that has a row. */
   int keyOfRow(int firstKey, int endKey, int row) {
     return starts.lowerBound(firstKey, endKey, row + 1) - 1;
@@ -175,6 +194,7 @@ final class Adjacency {
     private int partKeyCount;
     private int partRowCount;
     private int lastPredicate;
+    private int lastKey;
     private int lastValue;
     private boolean repeatsTriples;
 
@@ -197,7 +217,8 @@ final class Adjacency {
         finishPart();
         lastPredicate = predicate;
       }
-      if (partKeyCount == 0 || partKeys.get(partKeyCount - 1) != key) {
+      if (partKeyCount == 0 || lastKey != key) {
+        lastKey = key;
         partKeys.set(partKeyCount++, key);
         keys.add(key);
         starts.add(values.size());

@@ -115,7 +115,7 @@ final class Column {
       Encoder out = output.buffer();
       long word = 0;
       int used = 0;
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; width > 0 && i < count; i++) {
         long difference = block[i] - minimum;
         word |= difference << used;
         used += width;

@@ -121,12 +121,21 @@ final class Dictionary {
 
   /** Takes a known number of terms, in order. */
   static final class Writer {
+    /** So many slots are read together, so that their cache misses overlap. */
+    private static final int ENTERED_AT_ONCE = 128;
+
     private final StoredFile.Output output;
     private final Column.Writer blocks;
     private final Ints ordinals;
 
-    /** Four to an int. */
+    /** By ordinal, four to an int. */
     private final Ints marks;
+
+    /** The first slots of the terms that are yet to be entered. */
+    private final int[] waiting = new int[ENTERED_AT_ONCE];
+
+    private final int[] occupants = new int[ENTERED_AT_ONCE];
+    private int entered;
 
     private final Encoder text = new Encoder();
     private final int[] shared = new int[BLOCK];
@@ -137,7 +146,7 @@ final class Dictionary {
       this.output = output;
       blocks = new Column.Writer(output);
       ordinals = tables.ints(slotsFor(terms));
-      marks = tables.ints(Math.ceilDiv(ordinals.length, Integer.BYTES));
+      marks = tables.ints(terms / Integer.BYTES + 1);
     }
 
     void add(Slice term, long hash) throws IOException {
@@ -154,30 +163,48 @@ final class Dictionary {
       if (index == BLOCK - 1) {
         writeBlock();
       }
-      int slot = firstSlot(hash, ordinals.length);
-      while (ordinals.get(slot) != 0) {
-        slot = slot + 1 == ordinals.length ? 0 : slot + 1;
-      }
-      ordinals.set(slot, size);
       marks.set(
-          slot / Integer.BYTES, marks.get(slot / Integer.BYTES) | mark(hash) << markShift(slot));
+          size / Integer.BYTES, marks.get(size / Integer.BYTES) | mark(hash) << markShift(size));
+      waiting[size - entered - 1] = firstSlot(hash, ordinals.length);
+      if (size - entered == ENTERED_AT_ONCE) {
+        enterWaiting();
+      }
+    }
+
+    private void enterWaiting() {
+      ordinals.lookUp(waiting, occupants, size - entered);
+      for (int i = 0; entered < size; i++) {
+        int slot = waiting[i];
+        while (ordinals.get(slot) != 0) {
+          slot = slot + 1 == ordinals.length ? 0 : slot + 1;
+        }
+        ordinals.set(slot, ++entered);
+      }
     }
 
     void finish(Encoder metadata) throws IOException {
       if (size % BLOCK != 0) {
         writeBlock();
       }
+      enterWaiting();
       blocks.finish(metadata.number(size));
       Column.Writer slots = new Column.Writer(output);
-      for (int slot = 0; slot < ordinals.length; slot++) {
-        int mark = (marks.get(slot / Integer.BYTES) >>> markShift(slot)) & MARK_MASK;
-        slots.add((long) ordinals.get(slot) << MARK_BITS | mark);
+      for (int first = 0; first < ordinals.length; first += ENTERED_AT_ONCE) {
+        int count = Math.min(ENTERED_AT_ONCE, ordinals.length - first);
+        for (int i = 0; i < count; i++) {
+          occupants[i] = marks.get(ordinals.get(first + i) / Integer.BYTES);
+        }
+        for (int i = 0; i < count; i++) {
+          int ordinal = ordinals.get(first + i);
+          slots.add(
+              (long) ordinal << MARK_BITS | ((occupants[i] >>> markShift(ordinal)) & MARK_MASK));
+        }
       }
       slots.finish(metadata);
     }
 
-    private static int markShift(int slot) {
-      return Byte.SIZE * (slot % Integer.BYTES);
+    private static int markShift(int ordinal) {
+      return Byte.SIZE * (ordinal % Integer.BYTES);
     }
 
     private void writeBlock() throws IOException {

@@ -1,16 +1,15 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.Term;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Neighbouring segments of a stack as one. Dictionaries are sorted, so merging them keeps each
@@ -40,265 +39,237 @@ final class Merge implements SegmentWriter.Content {
     }
   }
 
+  /** Takes the rows that survive, a batch at a time. */
   private interface Visitor {
-    void visit(Source source) throws IOException;
-  }
-
-  /** One input, and the row that it is on. */
-  private final class Source {
-    final Segment segment;
-    final int level;
-    final Ints merged;
-    final SegmentRows rows;
-
-    final BitSet clearedGraphs = new BitSet();
-
-    /** The ordinals of the wanted predicates, ascending. */
-    final int[] predicates;
-
-    /** The terms that their rows use; null if all predicates are wanted. */
-    final @Nullable BitSet terms;
-
-    int nextPredicate;
-    long predicateAndKey;
-    long valueAndGraph;
-
-    Source(int level, Segment segment, Predicate<Term> wanted, Tables tables) {
-      this.level = level;
-      this.segment = segment;
-      merged = tables.ints(segment.termCount() + 1);
-      rows = segment.rows();
-      for (int graph : segment.graphOrdinals) {
-        clearedGraphs.set(graph, around.isCleared(level, graph));
-      }
-      Slice term = new Slice();
-      predicates =
-          Arrays.stream(segment.forward.parts)
-              .mapToInt(Adjacency.Part::predicate)
-              .filter(
-                  predicate -> {
-                    segment.read(predicate, term);
-                    return wanted.test(term.toTerm());
-                  })
-              .toArray();
-      terms = predicates.length == segment.forward.parts.length ? null : termsOfRows();
-    }
-
-    /** Reading a term costs several times as much as reading a row, so it pays to read few. */
-    private BitSet termsOfRows() {
-      BitSet used = new BitSet(segment.termCount() + 1);
-      Arrays.stream(segment.graphOrdinals).forEach(used::set);
-      for (int predicate : predicates) {
-        used.set(predicate);
-        for (Adjacency index : List.of(segment.forward, segment.backward)) {
-          Adjacency.Part part = index.parts[index.findPart(predicate)];
-          for (int key = part.firstKey(); key < part.endKey(); key++, step()) {
-            used.set(index.keys.get(key));
-          }
-        }
-      }
-      return used;
-    }
-
-    boolean nextRow(boolean backward) {
-      while (advance(backward)) {
-        if (!clearedGraphs.get(rows.graph)
-            && (droppedSubjects.isEmpty() || !droppedSubjects.get(merged.get(rows.subject)))) {
-          predicateAndKey = pair(rows.predicate, backward ? rows.object : rows.subject);
-          valueAndGraph = pair(backward ? rows.subject : rows.object, rows.graph);
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private boolean advance(boolean backward) {
-      while (!rows.advance()) {
-        if (nextPredicate == predicates.length) {
-          return false;
-        }
-        rows.seek(backward, predicates[nextPredicate++], 0, 0);
-      }
-      return true;
-    }
-
-    private long pair(int first, int second) {
-      return (long) merged.get(first) << Integer.SIZE | merged.get(second);
-    }
+    void visit(int predicate, RowRun batch) throws IOException;
   }
 
   private final Surroundings around;
   private final Runnable checkCancelled;
-  private final List<Source> sources;
+  private final List<MergeInput> inputs;
+  private final List<RowRun.Both> joints;
   private final BitSet droppedSubjects = new BitSet();
-  private final BitSet usedTerms = new BitSet();
   private final SegmentGraphs graphs;
 
-  /** Final ordinals, by ordinal in the union of the dictionaries. */
-  private final Ints ordinals;
+  /** By ordinal in the union of the dictionaries, the first input that has the term. */
+  private final Ints origins;
 
-  /** The graphs that are kept, by ordinal in the union. */
-  private final int[] unionGraphs;
+  /** A bit for each term of the union that is kept. */
+  private final long[] usedTerms;
+
+  /** For each word of those, the number of kept terms before it. */
+  private final int[] usedBefore;
+
+  /** By a graph's place among those of all inputs, its number among those that are kept. */
+  private final int[] graphNumbers;
 
   private int unionSize;
+  private int termCount;
   private int steps;
   private boolean hasDeletions;
 
   /**
-   * @param inputs oldest first
+   * @param segments oldest first
    * @param wanted only a merge of all layers may leave rows out
    */
-  Merge(List<Segment> inputs, Surroundings around, Extract wanted, Tables tables)
+  Merge(List<Segment> segments, Surroundings around, Extract wanted, Tables tables)
       throws IOException {
     this.around = around;
     checkCancelled = wanted.checkCancelled();
-    sources =
-        IntStream.range(0, inputs.size())
-            .mapToObj(level -> new Source(level, inputs.get(level), wanted.predicates(), tables))
+    inputs =
+        IntStream.range(0, segments.size())
+            .mapToObj(
+                level ->
+                    new MergeInput(
+                        segments.get(level), level, wanted, around, droppedSubjects, tables))
             .toList();
-    unite(wanted.subjects());
+    joints = Stream.generate(RowRun.Both::new).limit(Math.max(0, inputs.size() - 1)).toList();
+    origins =
+        tables.ints(Math.toIntExact(1 + inputs.stream().mapToLong(MergeInput::termCount).sum()));
+    unite(segments, wanted.subjects());
     int[] allGraphs =
-        sources.stream()
-            .flatMapToInt(it -> Arrays.stream(it.segment.graphOrdinals).map(it.merged::get))
+        inputs.stream()
+            .flatMapToInt(it -> Arrays.stream(it.segment.graphOrdinals).map(it.united::get))
             .sorted()
             .distinct()
             .toArray();
-    int[] graphRows = markUsedTerms(allGraphs);
+    inputs.forEach(input -> input.placeGraphs(allGraphs));
+    usedTerms = new long[unionSize / Long.SIZE + 1];
+    int[] graphRows = markUsedTerms(allGraphs.length);
     BitSet cleared = neededClears();
-    usedTerms.or(cleared);
-    ordinals = tables.ints(unionSize + 1);
-    int count = 0;
-    for (int term = usedTerms.nextSetBit(0); term >= 0; term = usedTerms.nextSetBit(term + 1)) {
-      ordinals.set(term, ++count);
+    int[] kept =
+        IntStream.range(0, allGraphs.length)
+            .filter(place -> graphRows[place] > 0 || cleared.get(allGraphs[place]))
+            .toArray();
+    Arrays.stream(kept).forEach(place -> use(allGraphs[place]));
+    usedBefore = new int[usedTerms.length];
+    for (int word = 0; word < usedTerms.length; word++) {
+      usedBefore[word] = termCount;
+      termCount += Long.bitCount(usedTerms[word]);
     }
-    int kept = 0;
+    graphNumbers = new int[allGraphs.length];
     BitSet clearedNumbers = new BitSet();
-    for (int i = 0; i < allGraphs.length; i++) {
-      int graph = allGraphs[i];
-      if (graphRows[i] > 0 || cleared.get(graph)) {
-        clearedNumbers.set(kept, cleared.get(graph));
-        graphRows[kept] = graphRows[i];
-        allGraphs[kept++] = graph;
-      }
+    for (int number = 0; number < kept.length; number++) {
+      graphNumbers[kept[number]] = number;
+      clearedNumbers.set(number, cleared.get(allGraphs[kept[number]]));
     }
-    unionGraphs = Arrays.copyOf(allGraphs, kept);
     graphs =
         new SegmentGraphs(
-            Arrays.stream(unionGraphs).map(ordinals::get).toArray(),
-            Arrays.copyOf(graphRows, kept),
+            Arrays.stream(kept).map(place -> ordinal(allGraphs[place])).toArray(),
+            Arrays.stream(kept).map(place -> graphRows[place]).toArray(),
             clearedNumbers);
   }
 
-  private void unite(LongPredicate subjects) {
-    for (TermUnion union = union(); union.advance(); step()) {
+  private void unite(List<Segment> segments, LongPredicate subjects) {
+    TermUnion union = new TermUnion(segments, place -> inputs.get(place).terms);
+    for (; union.advance(); step(1)) {
       if (union.isNew) {
-        unionSize++;
+        origins.set(++unionSize, union.segment);
         if (!subjects.test(union.term.hash())) {
           droppedSubjects.set(unionSize);
         }
       }
-      sources.get(union.segment).merged.set(union.ordinal, unionSize);
+      inputs.get(union.segment).united.set(union.ordinal, unionSize);
     }
   }
 
-  private TermUnion union() {
-    return new TermUnion(
-        sources.stream().map(source -> source.segment).toList(), place -> sources.get(place).terms);
-  }
-
-  private void step() {
-    if (steps++ % STEPS_PER_CHECK == 0) {
+  private void step(int count) {
+    steps -= count;
+    if (steps < 0) {
+      steps = STEPS_PER_CHECK;
       checkCancelled.run();
     }
   }
 
+  private void use(int term) {
+    usedTerms[term >>> 6] |= 1L << term;
+  }
+
   /** Also counts the rows of each graph. */
-  private int[] markUsedTerms(int[] allGraphs) throws IOException {
-    int[] graphRows = new int[allGraphs.length];
-    forEachRow(
+  private int[] markUsedTerms(int graphCount) throws IOException {
+    int[] graphRows = new int[graphCount];
+    forEachBatch(
         false,
-        source -> {
-          usedTerms.set((int) (source.predicateAndKey >>> Integer.SIZE));
-          usedTerms.set((int) source.predicateAndKey);
-          usedTerms.set((int) (source.valueAndGraph >>> Integer.SIZE));
-          usedTerms.set((int) source.valueAndGraph);
-          graphRows[Arrays.binarySearch(allGraphs, (int) source.valueAndGraph)]++;
-          hasDeletions |= source.rows.deleted;
+        (predicate, batch) -> {
+          for (int i = batch.at; i < batch.end; i++) {
+            int tag = batch.tags[i];
+            if ((tag & RowRun.SPENT) == 0) {
+              use(predicate);
+              use((int) (batch.pairs[i] >>> Integer.SIZE));
+              use((int) batch.pairs[i]);
+              graphRows[tag >>> RowRun.FLAG_BITS]++;
+              hasDeletions |= (tag & RowRun.DELETED) != 0;
+            }
+          }
         });
     return graphRows;
   }
 
   private BitSet neededClears() {
     BitSet cleared = new BitSet();
-    for (Source source : sources) {
-      SegmentGraphs own = source.segment.graphs;
+    for (MergeInput input : inputs) {
+      SegmentGraphs own = input.segment.graphs;
       own.cleared.stream()
           .map(number -> own.ordinals[number])
-          .filter(graph -> around.mayHaveRowsBelow(source.level, graph))
-          .forEach(graph -> cleared.set(source.merged.get(graph)));
+          .filter(graph -> around.mayHaveRowsBelow(input.level, graph))
+          .forEach(graph -> cleared.set(input.united.get(graph)));
     }
     return cleared;
   }
 
   @Override
   public SegmentWriter.Outline outline() {
-    return new SegmentWriter.Outline(usedTerms.cardinality(), graphs, hasDeletions);
+    return new SegmentWriter.Outline(termCount, graphs, hasDeletions);
   }
 
   @Override
   public void writeTerms(Dictionary.Writer terms) throws IOException {
-    for (TermUnion union = union(); union.advance(); step()) {
-      if (union.isNew && usedTerms.get(sources.get(union.segment).merged.get(union.ordinal))) {
-        terms.add(union.term, union.term.hash());
+    Slice term = new Slice();
+    int[] ordinals = new int[inputs.size()];
+    for (int united = 1; united <= unionSize; united++, step(1)) {
+      if ((usedTerms[united >>> 6] >>> united & 1) != 0) {
+        MergeInput input = inputs.get(origins.get(united));
+        int ordinal = ordinals[input.level];
+        while (input.united.get(ordinal) != united) {
+          ordinal++;
+        }
+        ordinals[input.level] = ordinal;
+        input.segment.read(ordinal, term);
+        terms.add(term, term.hash());
       }
     }
   }
 
   @Override
   public void writeRows(boolean backward, Adjacency.Writer rows) throws IOException {
-    forEachRow(
+    int[] keys = new int[RowRun.BATCH];
+    int[] values = new int[RowRun.BATCH];
+    int[] tags = new int[RowRun.BATCH];
+    forEachBatch(
         backward,
-        source ->
-            rows.add(
-                ordinal(source.predicateAndKey >>> Integer.SIZE),
-                ordinal(source.predicateAndKey),
-                ordinal(source.valueAndGraph >>> Integer.SIZE),
-                Arrays.binarySearch(unionGraphs, (int) source.valueAndGraph) << 1
-                    | (source.rows.deleted ? 1 : 0)));
+        (predicate, batch) -> {
+          int count = 0;
+          for (int i = batch.at; i < batch.end; i++) {
+            int tag = batch.tags[i];
+            keys[count] = ordinal((int) (batch.pairs[i] >>> Integer.SIZE));
+            values[count] = ordinal((int) batch.pairs[i]);
+            tags[count] = graphNumbers[tag >>> RowRun.FLAG_BITS] << 1 | (tag & RowRun.DELETED);
+            count += (tag & RowRun.SPENT) == 0 ? 1 : 0;
+          }
+          int ordinal = ordinal(predicate);
+          for (int i = 0; i < count; i++) {
+            rows.add(ordinal, keys[i], values[i], tags[i]);
+          }
+        });
   }
 
-  /** Spares a cache miss for each row when no term was left out. */
-  private int ordinal(long unionOrdinal) {
-    return ordinals.get(unionSize) == unionSize
-        ? (int) unionOrdinal
-        : ordinals.get((int) unionOrdinal);
+  /** A kept term's final ordinal, by its ordinal in the union. */
+  private int ordinal(int united) {
+    return termCount == unionSize
+        ? united
+        : usedBefore[united >>> 6] + Long.bitCount(usedTerms[united >>> 6] << ~united);
   }
 
-  /** Visits the rows that survive, in order. */
-  private void forEachRow(boolean backward, Visitor visitor) throws IOException {
-    sources.forEach(source -> source.nextPredicate = 0);
-    Interleaving<Source> rows =
-        new Interleaving<>(sources, Merge::newestFirst, source -> source.nextRow(backward));
-    long predicateAndKey = 0;
-    long valueAndGraph = 0;
-    for (Source source = rows.next(); source != null; source = rows.next()) {
-      step();
-      if (source.predicateAndKey != predicateAndKey || source.valueAndGraph != valueAndGraph) {
-        predicateAndKey = source.predicateAndKey;
-        valueAndGraph = source.valueAndGraph;
-        if (!source.rows.deleted || around.holdsBelow(source.level, source.rows)) {
-          visitor.visit(source);
+  private void forEachBatch(boolean backward, Visitor visitor) throws IOException {
+    inputs.forEach(input -> input.rewind(backward));
+    List<MergeInput> having = new ArrayList<>();
+    while (true) {
+      int predicate = Integer.MAX_VALUE;
+      having.clear();
+      for (MergeInput input : inputs) {
+        int next = input.nextPredicate();
+        if (next < predicate) {
+          predicate = next;
+          having.clear();
         }
+        if (next == predicate) {
+          having.add(input);
+        }
+      }
+      if (predicate == Integer.MAX_VALUE) {
+        return;
+      }
+      having.forEach(MergeInput::enterPredicate);
+      for (RowRun run = joined(having, 0, having.size()); run.hasRow(); run.at = run.end) {
+        step(run.end);
+        visitor.visit(predicate, run);
       }
     }
   }
 
-  private static int newestFirst(Source left, Source right) {
-    if (left.predicateAndKey != right.predicateAndKey) {
-      return Long.compare(left.predicateAndKey, right.predicateAndKey);
+  /** The tree is balanced by rows, so that those of a large input pass through few joints. */
+  private RowRun joined(List<MergeInput> runs, int from, int to) {
+    if (to - from == 1) {
+      return runs.get(from);
     }
-    return left.valueAndGraph != right.valueAndGraph
-        ? Long.compare(left.valueAndGraph, right.valueAndGraph)
-        : Integer.compare(right.level, left.level);
+    long rest = 0;
+    for (int i = from; i < to; i++) {
+      rest += runs.get(i).rowsLeft();
+    }
+    int middle = from;
+    do {
+      rest -= 2L * runs.get(middle++).rowsLeft();
+    } while (middle < to - 1 && rest > runs.get(middle).rowsLeft());
+    return joints.get(middle - 1).of(joined(runs, from, middle), joined(runs, middle, to));
   }
 }

@@ -28,6 +28,13 @@ final class Tables implements AutoCloseable {
       return inHeap != null ? inHeap[index] : outside.getAtIndex(ValueLayout.JAVA_INT, index);
     }
 
+    /** Gets the numbers at some indexes. */
+    void lookUp(int[] indexes, int[] into, int count) {
+      for (int i = 0; i < count; i++) {
+        into[i] = get(indexes[i]);
+      }
+    }
+
     void set(int index, int value) {
       if (inHeap != null) {
         inHeap[index] = value;
