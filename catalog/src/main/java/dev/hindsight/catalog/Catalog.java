@@ -2,35 +2,24 @@ package dev.hindsight.catalog;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /** The cluster as of one version. Immutable; successive versions share nearly everything. */
 public final class Catalog {
-  /** The store of each graph, and no less than that takes when encoded. */
-  private record Homes(PMap<Term, Integer> stores, long bytes) {
-    static final Homes NONE = new Homes(HashTreePMap.empty(), 0);
-
-    Homes plus(Term graph, int store) {
-      return new Homes(stores.plus(graph, store), bytes + Catalog.bytes(graph));
-    }
-  }
 
   private static final String HISTORY = "history/v1";
+  private static final String EMPTIED = "emptied/v1/";
 
   private final long version;
   private final Layout layout;
   private final long[] lastCommits;
-  private final Homes homes;
+  private final GraphHomes homes;
   private final Summary summary;
   private final Statistics statistics;
   private final PMap<String, String> settings;
@@ -39,7 +28,7 @@ public final class Catalog {
       long version,
       Layout layout,
       long[] lastCommits,
-      Homes homes,
+      GraphHomes homes,
       Summary summary,
       Statistics statistics,
       PMap<String, String> settings) {
@@ -58,7 +47,7 @@ public final class Catalog {
             0,
             Layout.EMPTY,
             new long[0],
-            Homes.NONE,
+            GraphHomes.EMPTY,
             Summary.EMPTY,
             Statistics.EMPTY,
             TreePMap.empty())
@@ -78,20 +67,39 @@ public final class Catalog {
     return lastCommits[shard];
   }
 
-  /** The id of the graph's home store, or -1 if it was never written or assigned. */
+  /** The id of the graph's home store, or -1 if it has none, and so no quad. */
   public int home(Term graph) {
-    Integer store = homes.stores.get(graph);
-    return store == null ? -1 : store;
+    return homes.home(graph);
   }
 
-  /** Every graph that has a home, empty or not. The same object until a graph is added. */
-  public Map<Term, Integer> graphs() {
-    return homes.stores;
+  /** The same object until a graph is listed, or a prefix claimed or given up. */
+  public GraphHomes homes() {
+    return homes;
+  }
+
+  /** The last version that emptied a store without naming its graphs, or 0. */
+  public long emptiedVersion(int store) {
+    return Long.parseLong(settings.getOrDefault(EMPTIED + store, "0"));
+  }
+
+  /** Whether any store has been emptied so since a version. Graphs may then have other homes. */
+  public boolean wasEmptiedAfter(long earlier) {
+    return layout.stores().stream().anyMatch(store -> emptiedVersion(store.id()) > earlier);
+  }
+
+  /** Whether a record relies on a claim that has been given up since its write began. */
+  public boolean hasWithdrawn(CommitRecord record) {
+    for (CommitRecord.GraphHome home : record.graphs()) {
+      if (home.isClaim() && emptiedVersion(home.store()) > record.id().begin()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** No less than its graphs, summaries and counts take when encoded. */
   public long contentBytes() {
-    return homes.bytes + summary.bytes() + statistics.bytes();
+    return homes.bytes() + summary.bytes() + statistics.bytes();
   }
 
   /** A term with its length, and a store or a mask of stores. */
@@ -180,9 +188,11 @@ public final class Catalog {
     for (int shard : record.shards()) {
       newLastCommits[shard] = version + 1;
     }
-    Homes newHomes = homes;
+    PMap<String, String> newSettings = settings;
     for (CommitRecord.GraphHome home : record.graphs()) {
-      newHomes = assigned(newHomes, home.graph(), layout.store(home.store()), layout);
+      if (home.graph().equals(CommitRecord.GraphHome.EMPTIED)) {
+        newSettings = newSettings.plus(EMPTIED + home.store(), Long.toString(version + 1));
+      }
     }
     Summary newSummary = summary;
     Statistics newStatistics = statistics;
@@ -196,12 +206,12 @@ public final class Catalog {
         version + 1,
         layout,
         newLastCommits,
-        newHomes,
+        homes.after(record, layout),
         newSummary,
         newStatistics,
         record.carried().length == 0 || settings.containsKey(HISTORY)
-            ? settings
-            : settings.plus(HISTORY, record.id().toString()));
+            ? newSettings
+            : newSettings.plus(HISTORY, record.id().toString()));
   }
 
   private Catalog relaid(long newVersion, Layout next) {
@@ -214,38 +224,15 @@ public final class Catalog {
         newLastCommits[shard.id()] = newVersion;
       }
     }
-    Homes newHomes = homes;
-    for (Store store : next.stores()) {
-      newHomes = assigned(newHomes, store.graph(), store, next);
-    }
-    return new Catalog(newVersion, next, newLastCommits, newHomes, summary, statistics, settings);
-  }
-
-  private static Homes assigned(Homes homes, Term graph, Store store, Layout layout) {
-    Integer home = homes.stores.get(graph);
-    if (home == null) {
-      return homes.plus(graph, store.id());
-    }
-    if (home != store.id()) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT,
-          "graph "
-              + graph
-              + " lives in store "
-              + layout.store(home).name()
-              + ", not in "
-              + store.name());
-    }
-    return homes;
+    return new Catalog(
+        newVersion, next, newLastCommits, homes.in(next), summary, statistics, settings);
   }
 
   /** Equal catalogs give equal bytes. */
   public void encode(Encoder out) {
     layout.encode(out.number(version));
     Arrays.stream(lastCommits).forEach(out::number);
-    out.list(
-        new TreeMap<>(homes.stores).entrySet(),
-        (_, home) -> out.term(home.getKey()).number(home.getValue()));
+    homes.encode(out);
     out.list(
         settings.entrySet(),
         (_, setting) -> out.string(setting.getKey()).string(setting.getValue()));
@@ -258,10 +245,7 @@ public final class Catalog {
     Layout layout = Layout.decode(in);
     long[] lastCommits = new long[layout.shards().size()];
     Arrays.setAll(lastCommits, _ -> in.number());
-    Homes homes = Homes.NONE;
-    for (int left = in.count(); left > 0; left--) {
-      homes = homes.plus(in.term(), in.below(layout.stores().size()));
-    }
+    GraphHomes homes = GraphHomes.decode(in, layout.stores().size());
     PMap<String, String> settings = TreePMap.empty();
     for (int left = in.count(); left > 0; left--) {
       settings = settings.plus(in.string(), in.string());

@@ -3,6 +3,7 @@ package dev.hindsight.catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,30 @@ public record CommitRecord(
     return new CommitRecord(id, shards, graphs, effects, wholeStores, data);
   }
 
-  public record GraphHome(Term graph, int store) {}
+  /** A graph's home. No graph's name is a literal, so literals say other things of the store. */
+  public record GraphHome(Term graph, int store) {
+    /** All its graphs are cleared, and it gives up the prefixes that the record does not claim. */
+    static final Term EMPTIED = Term.TRUE;
+
+    /** The record has all that its replicas hold, which overrules what the catalog had. */
+    static final Term SURVEYED = Term.FALSE;
+
+    static GraphHome of(GraphHomes.Claim claim) {
+      return new GraphHome(Term.string(claim.prefix().toString()), claim.store());
+    }
+
+    boolean isName() {
+      return graph.kind() == TermKind.IRI || graph.kind() == TermKind.BLANK;
+    }
+
+    boolean isClaim() {
+      return graph.kind() == TermKind.STRING;
+    }
+
+    GraphHomes.Claim claim() {
+      return new GraphHomes.Claim(GraphPrefix.parse(graph.text()), store);
+    }
+  }
 
   /** One quad, by the {@code Term.hash} of its subject and object. */
   public record Key(long subject, long object, boolean insert) {}

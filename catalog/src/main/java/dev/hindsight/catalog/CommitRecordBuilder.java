@@ -94,7 +94,29 @@ public final class CommitRecordBuilder {
   }
 
   public CommitRecordBuilder graph(Term graph, int homeStore) {
-    graphs.add(new GraphHome(graph, homeStore));
+    GraphHome home = new GraphHome(graph, homeStore);
+    if (!home.isName()) {
+      throw new IllegalArgumentException(graph + " cannot name a graph");
+    }
+    graphs.add(home);
+    return this;
+  }
+
+  public CommitRecordBuilder claim(GraphHomes.Claim claim) {
+    graphs.add(GraphHome.of(claim));
+    return this;
+  }
+
+  /** Notes that every graph of a store is cleared, without naming them. */
+  public CommitRecordBuilder empty(int store) {
+    graphs.add(new GraphHome(GraphHome.EMPTIED, store));
+    return vague(store);
+  }
+
+  /** Notes all that the replicas of some stores were found to hold. */
+  public CommitRecordBuilder surveyed(Set<Integer> stores, GraphHomes homes) {
+    stores.forEach(store -> graphs.add(new GraphHome(GraphHome.SURVEYED, store)));
+    graphs.addAll(homes.entries());
     return this;
   }
 

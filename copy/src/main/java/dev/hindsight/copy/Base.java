@@ -117,7 +117,9 @@ final class Base {
    * state, so the copy is exact once it has applied all that there were when it got the files.
    */
   private void resumeFrom(Position position) {
-    snapshot();
+    if (snapshot().wasEmptiedAfter(position.version())) {
+      copy.end("a store was emptied");
+    }
     lagging().forEach(store -> copy.reached(store, position));
   }
 

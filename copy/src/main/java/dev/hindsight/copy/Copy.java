@@ -121,7 +121,7 @@ final class Copy {
 
   synchronized void jumped(Catalog to) {
     if (!Position.of(heard).leadsTo(to)) {
-      end("the ledger was rebuilt, or a store dropped");
+      end("the ledger was rebuilt, or a store dropped or emptied");
     }
     if (ended) {
       return;
@@ -205,6 +205,11 @@ final class Copy {
     List<Quad> inserts = new ArrayList<>();
     for (ShardBatch part : batches) {
       ShardChange change = ShardChange.decode(new Decoder(part.batch().change()));
+      if (change.clearedGraphs().contains(ShardChange.EVERY_GRAPH)) {
+        // That would clear the other stores too.
+        end("a store was emptied");
+        checkOpen();
+      }
       cleared.addAll(change.clearedGraphs());
       keepHeld(id, change.deletes(), deletes);
       keepHeld(id, change.inserts(), inserts);

@@ -29,6 +29,7 @@ record Position(long version, long[] lastCommits) {
   boolean leadsTo(Catalog later) {
     return later.version() >= version
         && later.version() - version <= LONGEST_JUMP
+        && !later.wasEmptiedAfter(version)
         && later.layout().shards().size() >= lastCommits.length
         && later.layout().shards().stream()
             .noneMatch(shard -> shard.isDropped() && later.lastCommit(shard.id()) > version)

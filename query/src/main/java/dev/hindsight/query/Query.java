@@ -77,6 +77,23 @@ public record Query(
         congestion);
   }
 
+  /** The same query on those of its stores that are in a mask. */
+  public Query within(long mask) {
+    return new Query(
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores & mask,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        footprint,
+        copy,
+        congestion);
+  }
+
   public boolean mayRead(Term graph) {
     int home = catalog.home(graph);
     return home >= 0 && (stores >>> home & 1) != 0;

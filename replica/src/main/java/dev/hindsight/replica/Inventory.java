@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,9 +30,14 @@ import java.util.function.IntFunction;
 /**
  * What one shard's folder holds, for rebuilding a ledger that has lost commits.
  *
- * @param graphs with {@code predicates}, empty unless the contents were asked for
+ * @param graphs with what follows, empty unless the contents were asked for
+ * @param stagedGraphs those of the staged writes that were asked about
  */
-record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predicates) {
+record Inventory(
+    ReplicaReport report,
+    FoundGraphs graphs,
+    FoundGraphs stagedGraphs,
+    Map<Term, Spread> predicates) {
   private static final int ROWS = 4096;
 
   /** A node answers for all its shards in one message. */
@@ -82,14 +88,15 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
     Inventory inventory =
         new Inventory(
             new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
-            new HashSet<>(),
+            new FoundGraphs(),
+            new FoundGraphs(),
             new HashMap<>());
     if (survey.contents()) {
-      inventory.add(disk.view(applied));
+      inventory.add(disk.view(applied), inventory.graphs);
       for (WriteId id : survey.writes()) {
         WritePart batch = staged.get(id);
         if (batch != null) {
-          disk.preview(batch, inventory::add);
+          disk.preview(batch, view -> inventory.add(view, inventory.stagedGraphs));
         }
       }
     }
@@ -97,7 +104,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
   }
 
   /** Reads a view through, and closes it. */
-  private void add(ShardView view) {
+  private void add(ShardView view, FoundGraphs found) {
     try (view) {
       int[][] rows = new int[4][ROWS];
       Slice term = new Slice();
@@ -106,7 +113,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
             view.read(id, term);
             return term;
           };
-      Set<Integer> graphIds = new HashSet<>();
+      BitSet graphIds = new BitSet();
       Map<Integer, Spread> spreads = new HashMap<>();
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
@@ -116,10 +123,10 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
           Namespaces subject = Namespaces.of(read.apply(rows[0][row]).namespace());
           Namespaces object = Namespaces.of(read.apply(rows[2][row]).namespace());
           spreads.merge(rows[1][row], new Spread(subject, object, 1), Spread::plus);
-          graphIds.add(rows[3][row]);
+          graphIds.set(rows[3][row]);
         }
       }
-      graphIds.forEach(id -> graphs.add(read.apply(id).toTerm()));
+      graphIds.stream().forEach(id -> found.add(read.apply(id).toTerm()));
       spreads.forEach(
           (id, spread) -> predicates.merge(read.apply(id).toTerm(), spread, Spread::plus));
     }
@@ -130,9 +137,10 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
         .number(report.applied())
         .list(report.recent(), ReplicaRequest::encodeLink);
     out.list(report.staged(), (_, id) -> id.encode(out))
-        .list(report.keys(), (_, key) -> key.encode(out))
-        .list(graphs, Encoder::term)
-        .number(predicates.size());
+        .list(report.keys(), (_, key) -> key.encode(out));
+    graphs.encode(out);
+    stagedGraphs.encode(out);
+    out.number(predicates.size());
     predicates.forEach(
         (predicate, spread) -> {
           spread.subjects().encode(out.term(predicate));
@@ -150,7 +158,7 @@ record Inventory(ReplicaReport report, Set<Term> graphs, Map<Term, Spread> predi
             Set.copyOf(in.list(WriteId::decode)),
             in.list(Command.UsedKey::decode));
     Inventory inventory =
-        new Inventory(report, Set.copyOf(in.list(Decoder::term)), new HashMap<>());
+        new Inventory(report, FoundGraphs.decode(in), FoundGraphs.decode(in), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
       inventory.predicates.put(
           in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in), in.number()));

@@ -140,6 +140,8 @@ public final class LedgerRebuild {
   private static CommitRecordBuilder contents(Layout layout, List<Inventory> shards) {
     CommitRecordBuilder contents = CommitRecord.builder();
     Set<Integer> counted = new HashSet<>();
+    Set<Integer> stores = new HashSet<>();
+    FoundGraphs graphs = new FoundGraphs();
     for (Inventory shard :
         shards.stream()
             .sorted(Comparator.comparingLong(copy -> -copy.report().applied()))
@@ -151,7 +153,12 @@ public final class LedgerRebuild {
       }
       int store = layout.shard(id).store();
       boolean counts = !layout.shard(id).retired() && counted.add(id);
-      shard.graphs().forEach(graph -> contents.graph(graph, store));
+      stores.add(store);
+      // What only an older replica has was deleted, and its name may have gone to another store.
+      if (counts || (layout.shard(id).retired() && !isSplitUp(layout, store, shards))) {
+        graphs.addAll(shard.graphs(), store);
+      }
+      graphs.addAll(shard.stagedGraphs(), store);
       shard
           .predicates()
           .forEach(
@@ -165,6 +172,20 @@ public final class LedgerRebuild {
                           ? new Counts(spread.quads(), Degrees.NONE, Degrees.NONE)
                           : Counts.NONE));
     }
-    return contents;
+    graphs.shorten();
+    return contents.surveyed(stores, graphs.homes());
+  }
+
+  /** Whether each current shard of a store has taken over its part of the one that it came from. */
+  private static boolean isSplitUp(Layout layout, int store, List<Inventory> found) {
+    return layout.shardsOf(store).stream()
+        .allMatch(
+            shard ->
+                found.stream()
+                    .map(Inventory::report)
+                    .anyMatch(
+                        report ->
+                            report.shard() == shard.id()
+                                && report.applied() >= shard.bornVersion()));
   }
 }

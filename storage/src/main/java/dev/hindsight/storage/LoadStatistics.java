@@ -3,14 +3,11 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Term;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** What a bulk load holds. Those of a store's shards add up to the store's with {@link #plus}. */
-public record LoadStatistics(
-    long quads, Set<Term> graphs, Map<Term, PredicateStatistics> predicates) {
-  public static final LoadStatistics EMPTY = new LoadStatistics(0, Set.of(), Map.of());
+public record LoadStatistics(long quads, Map<Term, PredicateStatistics> predicates) {
+  public static final LoadStatistics EMPTY = new LoadStatistics(0, Map.of());
 
   /** One predicate. A triple that went into two segments counts twice. */
   public record PredicateStatistics(long triples, DegreeList subjects, DegreeList objects) {
@@ -35,14 +32,13 @@ public record LoadStatistics(
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().triples))
         .skip(mostPredicates)
         .forEach(entry -> all.put(entry.getKey(), entry.getValue().brief()));
-    return new LoadStatistics(quads, graphs, all);
+    return new LoadStatistics(quads, all);
   }
 
   public LoadStatistics plus(LoadStatistics other) {
-    Set<Term> allGraphs = new HashSet<>(graphs);
-    allGraphs.addAll(other.graphs);
+
     Map<Term, PredicateStatistics> all = new HashMap<>(predicates);
     other.predicates.forEach((term, more) -> all.merge(term, more, PredicateStatistics::plus));
-    return new LoadStatistics(quads + other.quads, allGraphs, all);
+    return new LoadStatistics(quads + other.quads, all);
   }
 }

@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** A {@link QuadBuffer} in segment order, without repeats. */
 final class SortedQuads implements SegmentWriter.Content {
@@ -161,11 +160,7 @@ final class SortedQuads implements SegmentWriter.Content {
               triples(run.from, run.to), subjects.get(i), degrees(run, namespaces)));
     }
     return new SegmentBuilder.Built(
-        List.of(file),
-        new LoadStatistics(
-            graphs.rowCount(),
-            Arrays.stream(graphs.ordinals).mapToObj(this::term).collect(Collectors.toSet()),
-            predicates));
+        List.of(file), new LoadStatistics(graphs.rowCount(), predicates));
   }
 
   private Term term(int ordinal) {

@@ -61,7 +61,7 @@ class LoadStatisticsTest {
     LoadStatistics statistics = Quads.build(scratch, 1 << 26, loaded).statistics();
 
     assertEquals(20_001, statistics.quads());
-    assertEquals(Set.of(Quads.GRAPH, PREDICATE), statistics.graphs());
+
     assertEquals(20_000, statistics.predicates().get(PREDICATE).triples());
     assertDegrees(quads, Quad::subject, statistics.predicates().get(PREDICATE).subjects(), 0);
     assertDegrees(quads, Quad::object, statistics.predicates().get(PREDICATE).objects(), 0);

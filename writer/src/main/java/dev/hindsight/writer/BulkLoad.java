@@ -77,7 +77,7 @@ public final class BulkLoad {
   private final Committer committer;
   private final Layout layout;
   private final Write rest;
-  private final Homes homes;
+  private final LoadGraphs graphs;
   private final LoadLimits limits;
   private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
   private final Path folder;
@@ -92,14 +92,19 @@ public final class BulkLoad {
   private volatile boolean over;
   private volatile @Nullable Consumer<SplitWrite> finished;
 
-  BulkLoad(LoadWorkshop workshop, Committer committer, Catalog catalog, Write rest) {
+  BulkLoad(
+      LoadWorkshop workshop,
+      Committer committer,
+      PrefixClaims claims,
+      Catalog catalog,
+      Write rest) {
     long id = ThreadLocalRandom.current().nextLong();
     this.workshop = workshop;
     this.committer = committer;
     this.rest = rest;
     layout = catalog.layout();
-    homes = new Homes(catalog, rest);
-    limits = new LoadLimits(catalog);
+    graphs = new LoadGraphs(claims, catalog, rest);
+    limits = new LoadLimits(catalog, graphs);
     uploads = new Uploads(workshop.network(), workshop.waiters(), layout, id);
     folder = workshop.enter(this, id);
     keepAlive();
@@ -115,6 +120,13 @@ public final class BulkLoad {
     try (Feed feed = inserter()) {
       new KeptReader(workshop.network(), shard, version, lastCommit, check).readInto(feed);
     }
+  }
+
+  /** The mask of the stores that it writes to. Ask once every feed is closed. */
+  public long stores() {
+    return lanes.values().stream()
+        .mapToLong(lane -> 1L << lane.shard.store())
+        .reduce(0, (a, b) -> a | b);
   }
 
   /** A new feed of quads to delete. Deletes take effect before inserts. */
@@ -196,12 +208,10 @@ public final class BulkLoad {
     }
 
     private void enter(Term graph) {
-      lastStore = deleting ? homes.existing(graph) : homes.forInsert(graph);
+      lastStore = graphs.enter(graph, deleting);
       lastGraph = graph.bytes();
       if (lastStore == Homes.NONE) {
         homeless.add(graph);
-      } else if (!deleting) {
-        limits.graph(graph);
       }
     }
 
@@ -358,10 +368,12 @@ public final class BulkLoad {
     awaitBuilders();
     check();
     uploads.settled().completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
-    LoadContents contents = new LoadContents(statistics);
+    graphs.settle(committer.known());
+    LoadContents contents = new LoadContents(statistics, graphs);
     declare(contents);
     return split -> {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
+      split.describe(graphs::describe);
       split.describe(contents::describe);
       homeless.forEach(split::requireHomeless);
       split.bulk();

@@ -1,6 +1,7 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -11,17 +12,19 @@ import java.util.Map;
 
 /** Decides which store each graph of one write goes to. Immutable. */
 final class Homes {
-  static final int NONE = -1;
+  static final int NONE = GraphHomes.NONE;
 
   private final Catalog catalog;
   private final Map<Term, Integer> assigned = new LinkedHashMap<>();
   private final int newGraphStore;
+  private final boolean namesStore;
 
   /** Fails as {@code UNKNOWN_STORE} or {@code CONFLICT} if the catalog contradicts the write. */
   Homes(Catalog catalog, Write write) {
     this.catalog = catalog;
     String name = write.newGraphStore();
     newGraphStore = name == null ? 0 : storeNamed(name);
+    namesStore = name != null;
     write.homes().forEach(this::assign);
   }
 
@@ -31,12 +34,23 @@ final class Homes {
     if (home == NONE) {
       requireUnreserved(graph);
     } else if (home != store) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT,
-          "graph %s lives in store %s, not in %s"
-              .formatted(graph, catalog.layout().store(home).name(), name));
+      throw elsewhere(graph, home, store);
     }
     assigned.put(graph, store);
+  }
+
+  private HindsightException elsewhere(Term graph, int home, int wanted) {
+    GraphHomes.Claim claim = catalog.homes().claimOn(graph);
+    return new HindsightException(
+        ErrorCode.CONFLICT,
+        "graph %s lives in store %s, not in %s%s"
+            .formatted(
+                graph,
+                catalog.layout().store(home).name(),
+                catalog.layout().store(wanted).name(),
+                claim == null
+                    ? ""
+                    : ", as do all new graphs whose names begin with " + claim.prefix()));
   }
 
   Map<Term, Integer> assigned() {
@@ -52,6 +66,10 @@ final class Homes {
   int forInsert(Term graph) {
     int home = existing(graph);
     if (home != NONE) {
+      // It may be a new graph, which must not go to other readers than those of the named store.
+      if (namesStore && home != newGraphStore && catalog.homes().claimOn(graph) != null) {
+        throw elsewhere(graph, home, newGraphStore);
+      }
       return home;
     }
     requireUnreserved(graph);

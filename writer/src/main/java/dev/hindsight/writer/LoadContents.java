@@ -42,11 +42,10 @@ final class LoadContents {
   /** The inserts, or the deletes, of one store. */
   record Side(int store, boolean deleting) {}
 
-  private record Graph(Side side, Term name) {}
-
   private record Predicate(Side side, Term name, LoadStatistics.PredicateStatistics statistics) {}
 
-  private final List<Graph> graphs = new ArrayList<>();
+  /** With their stores. A wide load's may lack those under a claimed prefix. */
+  private final Map<Term, Integer> graphs;
 
   /** The largest first. */
   private final List<Predicate> predicates = new ArrayList<>();
@@ -57,31 +56,29 @@ final class LoadContents {
   /** Whether namespaces are left out, since a catalog that is nearly full has no room for them. */
   private boolean terse;
 
-  LoadContents(Map<Side, LoadStatistics> statistics) {
+  LoadContents(Map<Side, LoadStatistics> statistics, LoadGraphs routed) {
+    graphs = routed.names();
     sides = Set.copyOf(statistics.keySet());
     statistics.forEach(
-        (side, all) -> {
-          all.graphs().forEach(name -> graphs.add(new Graph(side, name)));
-          all.predicates().forEach((name, own) -> predicates.add(new Predicate(side, name, own)));
-        });
+        (side, all) ->
+            all.predicates()
+                .forEach((name, own) -> predicates.add(new Predicate(side, name, own))));
     predicates.sort(Comparator.comparingLong(predicate -> -predicate.statistics.triples()));
     wide =
-        Stream.concat(graphs.stream().map(Graph::name), predicates.stream().map(Predicate::name))
-                .mapToLong(Catalog::bytes)
-                .sum()
-            > LISTED_BYTES;
+        !routed.isComplete()
+            || Stream.concat(graphs.keySet().stream(), predicates.stream().map(Predicate::name))
+                    .mapToLong(Catalog::bytes)
+                    .sum()
+                > LISTED_BYTES;
   }
 
   /** The records that must commit before the load. It refuses a load whose names do not fit. */
   List<Consumer<CommitRecordBuilder>> declarations(Catalog catalog) {
     terse = withNames(catalog).contentBytes() - catalog.contentBytes() > LoadLimits.room(catalog);
     List<Name> names = newNames(catalog);
-    if (terse || graphs.size() + catalog.graphs().size() > LedgerState.MAX_GRAPHS) {
-      Catalog grown = withNames(catalog);
+    if (terse) {
       LoadLimits.requireRoom(
-          catalog,
-          grown.graphs().size() - catalog.graphs().size(),
-          grown.contentBytes() - catalog.contentBytes());
+          catalog, 0, withNames(catalog).contentBytes() - catalog.contentBytes());
     }
     List<Consumer<CommitRecordBuilder>> records = new ArrayList<>();
     long bytes = 0;
@@ -107,12 +104,13 @@ final class LoadContents {
 
   private List<Name> newNames(Catalog catalog) {
     List<Name> names = new ArrayList<>();
-    for (Graph graph : graphs) {
-      Homes.requireAtMost(catalog, graph.name, graph.side.store);
-      if (catalog.home(graph.name) == Homes.NONE) {
-        names.add(new Name(graph.name, record -> record.graph(graph.name, graph.side.store)));
-      }
-    }
+    graphs.forEach(
+        (graph, store) -> {
+          Homes.requireAtMost(catalog, graph, store);
+          if (catalog.home(graph) == Homes.NONE) {
+            names.add(new Name(graph, record -> record.graph(graph, store)));
+          }
+        });
     for (Predicate predicate : predicates) {
       if (!predicate.side.deleting && !isDeclared(catalog.summary(), predicate)) {
         names.add(new Name(predicate.name, record -> declare(record, predicate)));
@@ -145,7 +143,7 @@ final class LoadContents {
     if (wide) {
       sides.forEach(side -> record.vague(side.store));
     } else {
-      graphs.forEach(graph -> record.graph(graph.name, graph.side.store));
+      graphs.forEach(record::graph);
     }
     long share = (LedgerState.MAX_CONTENT_BYTES - withNames(catalog).contentBytes()) / 4;
     long forCounts = Math.min(COUNTS_BYTES, share);

@@ -1,6 +1,7 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -16,21 +17,12 @@ final class LoadLimits {
   private record Predicate(int store, Term name) {}
 
   private final Catalog catalog;
-  private final Set<Term> graphs = new HashSet<>();
+  private final LoadGraphs graphs;
   private final Set<Predicate> predicates = new HashSet<>();
 
-  private long newBytes;
-
-  LoadLimits(Catalog catalog) {
+  LoadLimits(Catalog catalog, LoadGraphs graphs) {
     this.catalog = catalog;
-  }
-
-  synchronized void graph(Term graph) {
-    if (catalog.home(graph) == Homes.NONE && graphs.add(graph)) {
-
-      newBytes += Catalog.bytes(graph);
-      requireRoom(catalog, graphs.size(), newBytes);
-    }
+    this.graphs = graphs;
   }
 
   synchronized void predicate(int store, Term name, boolean deleting) {
@@ -41,17 +33,23 @@ final class LoadLimits {
                 .formatted(MOST_PREDICATES));
       }
       if (!deleting && catalog.summary().subjects(store, name).isEmpty()) {
-        newBytes += Catalog.bytes(name);
-        requireRoom(catalog, graphs.size(), newBytes);
+        graphs.reserve(Catalog.bytes(name));
       }
     }
   }
 
+  static boolean hasRoom(Catalog catalog, long moreGraphs, long moreBytes) {
+    return (moreGraphs == 0
+            || catalog.homes().listed().size() + moreGraphs <= GraphHomes.MAX_LISTED)
+        && moreBytes <= room(catalog);
+  }
+
   /** Refuses what the ledger would refuse. */
   static void requireRoom(Catalog catalog, long moreGraphs, long moreBytes) {
-    if (moreGraphs > 0 && catalog.graphs().size() + moreGraphs > LedgerState.MAX_GRAPHS) {
+    if (!hasRoom(catalog, moreGraphs, 0)) {
       throw tooLarge(
-          "the load passes the limit of %,d graphs in a cluster".formatted(LedgerState.MAX_GRAPHS));
+          "the load passes the limit of %,d graphs whose names share no prefix"
+              .formatted(GraphHomes.MAX_LISTED));
     }
     if (moreBytes > room(catalog)) {
       throw tooLarge(

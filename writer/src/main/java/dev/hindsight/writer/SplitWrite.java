@@ -5,6 +5,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -94,8 +95,20 @@ final class SplitWrite {
         layout.shardsOf(store).forEach(shard -> draft(shard).cleared.add(graph));
       }
     }
-    for (; clearedStores != 0; clearedStores &= clearedStores - 1) {
-      noteClearing(Long.numberOfTrailingZeros(clearedStores), cleared);
+    for (long rest = clearedStores | write.emptiedStores(); rest != 0; rest &= rest - 1) {
+      Store store = layout.store(Long.numberOfTrailingZeros(rest));
+      if ((write.emptiedStores() & store.mask()) != 0) {
+        record.empty(store.id());
+        layout
+            .shardsOf(store.id())
+            .forEach(shard -> draft(shard).cleared.add(ShardChange.EVERY_GRAPH));
+        resetCounts(store.id());
+      } else {
+        record.deleteAny(store.id());
+        if (isAllCleared(store, cleared)) {
+          resetCounts(store.id());
+        }
+      }
     }
     for (Quad quad : write.deletes()) {
       int store = homes.existing(quad.graph());
@@ -116,23 +129,25 @@ final class SplitWrite {
     }
   }
 
+  private boolean isAllCleared(Store store, Set<Term> cleared) {
+    return cleared.contains(store.graph())
+        && (catalog.homes().claimants() & store.mask()) == 0
+        && catalog.homes().listed().entrySet().stream()
+            .allMatch(home -> home.getValue() != store.id() || cleared.contains(home.getKey()));
+  }
+
   /** Counts are kept by store, not by graph, so they can be reset only when a whole store goes. */
-  private void noteClearing(int store, Set<Term> cleared) {
-    record.deleteAny(store);
-    if (cleared.contains(layout.store(store).graph())
-        && catalog.graphs().entrySet().stream()
-            .allMatch(home -> home.getValue() != store || cleared.contains(home.getKey()))) {
-      List<Map.Entry<Term, Long>> counts =
-          catalog.summary().predicates().stream()
-              .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
-              .filter(count -> count.getValue() > 0)
-              .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
-              .limit(MOST_COUNTS_RESET)
-              .toList();
-      counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
-      if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= LEAST_BULK_TRIPLES) {
-        bulk(store);
-      }
+  private void resetCounts(int store) {
+    List<Map.Entry<Term, Long>> counts =
+        catalog.summary().predicates().stream()
+            .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
+            .filter(count -> count.getValue() > 0)
+            .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
+            .limit(MOST_COUNTS_RESET)
+            .toList();
+    counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
+    if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= LEAST_BULK_TRIPLES) {
+      bulk(store);
     }
   }
 

@@ -1,10 +1,17 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +25,7 @@ public final class Writer implements AutoCloseable {
   private final LedgerClient ledger;
   private final Committer committer;
   private final LoadWorkshop workshop;
+  private final PrefixClaims claims;
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -33,6 +41,7 @@ public final class Writer implements AutoCloseable {
     committer =
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
     workshop = new LoadWorkshop(network, scratch);
+    claims = new PrefixClaims(committer, workshop.waiters());
   }
 
   /**
@@ -48,10 +57,37 @@ public final class Writer implements AutoCloseable {
     if (write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
             <= SMALL_QUADS
         && write.quadBytes() <= SMALL_BYTES) {
-      return committer.commit(write);
+      return committer.commit(write).exceptionallyCompose(failure -> againWithRoom(write, failure));
     }
     return beginLoad(write.withoutQuads())
         .thenComposeAsync(load -> feed(load, write), workshop.waiters());
+  }
+
+  /** The ledger refuses a write for whose names it has no room as a bad request. */
+  private CompletableFuture<Long> againWithRoom(Write write, Throwable failure) {
+    if (HindsightException.of(failure).code() != ErrorCode.BAD_REQUEST) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return CompletableFuture.runAsync(
+            () -> {
+              Homes homes = new Homes(committer.known(), write);
+              Map<Term, Integer> graphs = new HashMap<>(homes.assigned());
+              write
+                  .inserts()
+                  .forEach(quad -> graphs.put(quad.graph(), homes.forInsert(quad.graph())));
+              claims.makeRoom(graphs, SMALL_BYTES);
+            },
+            workshop.waiters())
+        .exceptionally(
+            cause -> {
+              throw Committer.notApplied(cause);
+            })
+        .thenCompose(_ -> committer.commit(write));
+  }
+
+  /** Makes a store the home of all new graphs under a prefix. It fails like {@link #write}. */
+  public CompletableFuture<Long> claim(GraphHomes.Claim claim) {
+    return claims.claim(List.of(claim));
   }
 
   /**
@@ -84,7 +120,7 @@ public final class Writer implements AutoCloseable {
     return ledger
         .snapshot()
         .thenApplyAsync(
-            catalog -> new BulkLoad(workshop, committer, catalog, rest), workshop.waiters())
+            catalog -> new BulkLoad(workshop, committer, claims, catalog, rest), workshop.waiters())
         .exceptionally(
             failure -> {
               throw Committer.notApplied(failure);

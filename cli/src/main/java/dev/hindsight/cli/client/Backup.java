@@ -1,5 +1,8 @@
 package dev.hindsight.cli.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.Folders;
@@ -10,10 +13,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +26,17 @@ import org.jspecify.annotations.Nullable;
  * A backup's folder: the data, this manifest, and the SHA-256 of both as {@code sha256sum} writes
  * them. The sums are written last, so a folder without them is no backup.
  *
- * @param graphs for each store, in order, the graphs whose home it is
+ * @param graphs for each store, in order, the listed graphs whose home it is
+ * @param prefixes for the stores that have any, those of their other graphs. Format 1 has none
  */
-record Backup(int format, long version, long bytes, Map<String, List<String>> graphs) {
-  static final int FORMAT = 1;
+record Backup(
+    int format,
+    long version,
+    long bytes,
+    Map<String, List<String>> graphs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<String>> prefixes) {
+  private static final int FORMAT = 2;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
@@ -42,7 +54,9 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
     requireIntact(folder, MANIFEST, sums);
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
-      Usage.require(tree.path("format").asInt() == FORMAT, file + " is not of format " + FORMAT);
+      Usage.require(
+          Set.of(1, FORMAT).contains(tree.path("format").asInt()),
+          file + " is not of format 1 or " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {
@@ -71,24 +85,56 @@ record Backup(int format, long version, long bytes, Map<String, List<String>> gr
         folder.resolve(SUMS), sumLine(folder, MANIFEST) + "\n" + sumLine(folder, DATA) + "\n");
   }
 
-  /** One store, or for null all, each with its graphs. */
-  static Map<String, List<String>> graphsOf(GatewayClient client, @Nullable String only)
+  /** What {@code /stores} says of one store, or for null of all, by name. */
+  static Map<String, JsonNode> stores(GatewayClient client, @Nullable String only)
       throws IOException {
     JsonNode listing = client.json(client.request("/stores"));
     Usage.require(
         only != null || listing.path("all").asBoolean(),
         "the token must be able to read every store");
-    Map<String, List<String>> graphs = new LinkedHashMap<>();
-    for (JsonNode store : listing.path("stores")) {
-      graphs.put(
-          store.path("name").asText(),
-          store.required("graphs").valueStream().map(JsonNode::asText).toList());
-    }
+    Map<String, JsonNode> stores = new LinkedHashMap<>();
+    listing.path("stores").forEach(store -> stores.put(store.path("name").asText(), store));
     if (only != null) {
       Usage.require(
-          graphs.containsKey(only), "there is no store " + only + " that the token may read");
-      graphs.keySet().retainAll(Set.of(only));
+          stores.containsKey(only), "there is no store " + only + " that the token may read");
+      stores.keySet().retainAll(Set.of(only));
     }
-    return graphs;
+    return stores;
+  }
+
+  static List<String> texts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /**
+   * It has the first format unless it needs the second, so that earlier releases can restore it.
+   */
+  static Backup of(long version, long bytes, Map<String, JsonNode> stores) {
+    Map<String, List<String>> graphs = new LinkedHashMap<>();
+    Map<String, List<String>> prefixes = new LinkedHashMap<>();
+    stores.forEach(
+        (name, store) -> {
+          graphs.put(name, texts(store.required("graphs")));
+          prefixes.put(name, texts(store.path("prefixes")));
+        });
+    prefixes.values().removeIf(List::isEmpty);
+    return new Backup(prefixes.isEmpty() ? 1 : FORMAT, version, bytes, graphs, prefixes);
+  }
+
+  /** Tells the graphs of a store, by their names as they stand in this manifest. */
+  Predicate<String> graphsOf(String store) {
+    Map<String, Boolean> listed = new HashMap<>();
+    graphs.forEach((home, names) -> names.forEach(name -> listed.put(name, home.equals(store))));
+    List<String> own = prefixes.getOrDefault(store, List.of());
+    return graph -> {
+      Boolean known = listed.get(graph);
+      return known != null
+          ? known
+          : own.stream()
+              .anyMatch(
+                  prefix ->
+                      graph.startsWith(prefix)
+                          && graph.startsWith("_:") == prefix.startsWith("_:"));
+    };
   }
 }

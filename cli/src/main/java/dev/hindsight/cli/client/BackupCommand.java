@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -11,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
@@ -41,7 +43,7 @@ public final class BackupCommand implements Callable<Integer> {
     Usage.require(Folders.list(Folders.create(folder)).isEmpty(), folder + " is not empty");
     Path data = folder.resolve(Backup.DATA);
     try (GatewayClient client = gateway.connect()) {
-      Backup.graphsOf(client, store); // Refuses too weak a token before any work.
+      Backup.stores(client, store); // Refuses too weak a token before any work.
       Files.createFile(
           data, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Backup backup;
@@ -94,9 +96,12 @@ public final class BackupCommand implements Callable<Integer> {
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
     }
-    // A graph never changes its home, so a later list covers every graph in the data.
-    return new Backup(
-        Backup.FORMAT, body.version(), Files.size(data), Backup.graphsOf(client, store));
+    // A later list covers every graph in the data, unless a store has given up its prefixes.
+    Map<String, JsonNode> stores = Backup.stores(client, store);
+    if (stores.values().stream().anyMatch(each -> each.path("emptied").asLong() > body.version())) {
+      throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
+    }
+    return Backup.of(body.version(), Files.size(data), stores);
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */

@@ -3,6 +3,7 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.node.config.Usage;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Backup backup = Backup.read(folder);
     try (GatewayClient client = gateway.connect();
         Progress progress = new Progress()) {
-      Map<String, List<String>> present = Backup.graphsOf(client, store);
+      Map<String, JsonNode> present = Backup.stores(client, store);
       if (store == null) {
         Usage.require(
             present.keySet().containsAll(backup.graphs().keySet()),
@@ -66,8 +67,18 @@ public final class RestoreCommand implements Callable<Integer> {
             "the cluster is not empty; --store replaces one store");
         for (Map.Entry<String, List<String>> each : backup.graphs().entrySet()) {
           Set<String> homeless = new LinkedHashSet<>(each.getValue());
-          requireNonNull(present.get(each.getKey())).forEach(homeless::remove);
+          Backup.texts(requireNonNull(present.get(each.getKey())).path("graphs"))
+              .forEach(homeless::remove);
           place(client, each.getKey(), homeless, progress);
+        }
+        // Only now, since listed graphs may lie under another store's prefix.
+        for (Map.Entry<String, List<String>> each : backup.prefixes().entrySet()) {
+          for (String prefix : each.getValue()) {
+            client.json(
+                client
+                    .request("/claim", "store", each.getKey(), "prefix", prefix)
+                    .POST(HttpRequest.BodyPublishers.noBody()));
+          }
         }
       } else {
         Usage.require(backup.graphs().containsKey(store), "the backup has no store " + store);
@@ -75,7 +86,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Path data =
           store == null || backup.graphs().size() == 1
               ? folder.resolve(Backup.DATA)
-              : extract(requireNonNull(backup.graphs().get(store)));
+              : extract(backup.graphsOf(store));
       long bytes = Files.size(data);
       AtomicLong sent = new AtomicLong();
       Upload upload =
@@ -108,11 +119,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Copies the quads of some graphs into a temporary file. */
-  private Path extract(List<String> graphs) throws IOException {
-    Set<String> endings =
-        graphs.stream()
-            .map(graph -> graph.startsWith("_:") ? graph + " ." : "<" + graph + "> .")
-            .collect(Collectors.toSet());
+  private Path extract(Predicate<String> graphs) throws IOException {
     Path file = Files.createTempFile("hindsight-", "-" + Backup.DATA);
     file.toFile().deleteOnExit();
     try (BufferedReader in =
@@ -125,8 +132,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8))) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         // A backup's lines end in their graph, and no graph's name holds a space.
-        if (endings.contains(
-            line.substring(line.lastIndexOf(' ', line.length() - " .".length() - 1) + 1))) {
+        int end = line.length() - " .".length();
+        String graph = line.substring(line.lastIndexOf(' ', end - 1) + 1, end);
+        if (graphs.test(graph.startsWith("<") ? graph.substring(1, graph.length() - 1) : graph)) {
           out.append(line).append('\n');
         }
       }

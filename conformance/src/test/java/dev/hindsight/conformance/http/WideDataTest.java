@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.Main;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,14 +81,89 @@ class WideDataTest extends OnSmallCluster {
   }
 
   @Test
-  void droppingVeryManyGraphsFailsNoOtherRequest() {
-    IntFunction<String> quad = i -> "<urn:s> <urn:p> <urn:o> <urn:g" + i + ">";
-    Client.Reply refused = loadQuads(client, lines(250_001, quad));
-    assertEquals("400 LIMIT_EXCEEDED", refused.problem());
-    assertTrue(refused.body().contains("250,000 graphs"), refused.body());
-    loadQuads(client, lines(130_000, quad)).ok();
+  void graphsPastTheLimitOnNamesAreKeptByPrefixUntilTheyAreDropped() {
+    IntFunction<String> quad = i -> "<urn:s> <urn:p> <urn:o> <urn:doc:" + i + ">";
+    loadQuads(client, lines(260_000, quad)).ok();
+    JsonNode stores = client.get("/stores").json();
+    assertEquals("[[], [\"urn:doc:\"]]", stores.findValues("prefixes").toString());
+    assertEquals(1, stores.findValues("graphs").getLast().size());
+    assertEquals(List.of("260000"), client.rows("SELECT (COUNT(*) AS ?n) { GRAPH ?g {} }"));
+
+    String seventh = "/data?graph=urn:doc:7";
+    client.send("PUT", seventh, "text/turtle", "<urn:a> <urn:p> <urn:b> .").ok();
+    assertEquals(List.of("urn:a"), client.rows("SELECT ?s { GRAPH <urn:doc:7> { ?s ?p ?o } }"));
+    Client.Reply refused =
+        client.send("POST", "/load?store=a", "application/n-quads", quad.apply(-1) + " .");
+    assertEquals("409 CONFLICT", refused.problem());
+    assertTrue(refused.body().contains("begin with urn:doc:"), refused.body());
+
     client.update("DROP ALL").ok();
-    client.update("INSERT DATA { GRAPH <urn:g7> { <urn:a> <urn:p> <urn:b> } }").ok();
-    assertEquals(List.of("a,p,b,g7"), client.quads());
+    client.send("PUT", seventh + "&store=a", "text/turtle", "<urn:c> <urn:p> <urn:d> .").ok();
+    assertEquals(List.of("c,p,d,doc:7"), client.quads());
+    assertEquals("[[], []]", client.get("/stores").json().findValues("prefixes").toString());
+  }
+
+  @Test
+  void aSmallWriteMakesRoomInAFullCatalog(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client full = own.gateway();
+      IntFunction<String> graph = i -> "<urn:long:" + i + "x".repeat(4000) + ">";
+      loadQuads(full, lines(10_400, i -> "<urn:s> <urn:p> <urn:o> " + graph.apply(i))).ok();
+      assertEquals("[[], []]", full.get("/stores").json().findValues("prefixes").toString());
+      loadQuads(full, lines(100, i -> "<urn:s> <urn:p> <urn:o> " + graph.apply(-1 - i))).ok();
+      assertEquals(
+          "[[], [\"urn:long:\"]]", full.get("/stores").json().findValues("prefixes").toString());
+      assertEquals(
+          List.of("10500"), full.rows("SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }"));
+    }
+  }
+
+  @Test
+  void aStoreWithAPrefixIsExportedRestoredRolledBackAndCleared(@TempDir Path folder) {
+    client
+        .update("INSERT DATA { <urn:s> <urn:p> 0 GRAPH <urn:n:listed> { <urn:s> <urn:p> 1 } }")
+        .ok();
+    client.send("POST", "/claim?store=b&prefix=urn:n:").ok();
+    client.send("POST", "/claim?store=a&prefix=urn:m:").ok();
+    assertEquals("409 CONFLICT", client.send("POST", "/claim?store=a&prefix=urn:n").problem());
+    client
+        .update(
+            "INSERT DATA { GRAPH <urn:n:1> { <urn:s> <urn:p> 2 } GRAPH <urn:m:1> { <urn:s> <urn:p> 3 } }")
+        .ok();
+    List<String> all = client.quads();
+    assertEquals(1, client.get("/data?only-store=b").body().lines().count());
+    String backup = folder.resolve("backup").toString();
+    assertEquals(0, Main.run(new String[] {"backup", "--url", client.url(), backup}));
+
+    long replaced =
+        client
+            .send(
+                "POST",
+                "/load?store=b&replace=true",
+                "application/n-quads",
+                "<urn:s> <urn:p> <urn:o> <urn:n:2> .")
+            .ok()
+            .json()
+            .path("version")
+            .asLong();
+    assertEquals(
+        List.of("s,p,0,store:a", "s,p,1,n:listed", "s,p,3,m:1", "s,p,o,n:2"), client.quads());
+    client.send("POST", "/rollback?store=b&to=" + (replaced - 1)).ok();
+    assertEquals(all, client.quads());
+
+    client
+        .update(
+            "DROP NAMED ; INSERT { GRAPH <urn:m:2> { ?s ?p 4 } } WHERE { GRAPH ?g { ?s ?p ?o } FILTER(?o > 0) }")
+        .ok();
+    assertEquals(List.of("s,p,0,store:a"), client.quads());
+    assertEquals(
+        0, Main.run(new String[] {"restore", "--store", "b", "--url", client.url(), backup}));
+    assertEquals(List.of("s,p,0,store:a", "s,p,2,n:1"), client.quads());
+    client.update("DROP ALL").ok();
+    assertEquals(0, Main.run(new String[] {"restore", "--url", client.url(), backup}));
+    assertEquals(all, client.quads());
+    assertEquals(
+        "[[\"urn:m:\"], [\"urn:n:\"]]",
+        client.get("/stores").json().findValues("prefixes").toString());
   }
 }

@@ -43,10 +43,11 @@ public record Rights(String name, long read, long write, long admin) {
 
   /** Checks a write to a graph that, if it is new, will live in the given store. */
   public void requireWrite(Catalog catalog, Term graph, Store newHome) {
+    if (write == ALL) {
+      return;
+    }
     int home = catalog.home(graph);
     boolean misspelt = home < 0 && graph.text().startsWith(Store.GRAPH_PREFIX);
-    require(
-        write == ALL || (!misspelt && canWrite(home < 0 ? newHome.id() : home)),
-        "write to the graph " + graph);
+    require(!misspelt && canWrite(home < 0 ? newHome.id() : home), "write to the graph " + graph);
   }
 }

@@ -29,6 +29,9 @@ public final class RequestEvents {
     notes.put(
         "graphs",
         names(Stream.concat(write.deletes().stream(), write.inserts().stream()).map(Quad::graph)));
+    if (write.emptiedStores() != 0) {
+      notes.put("emptiedStores", Long.bitCount(write.emptiedStores()));
+    }
     if (!write.clearedGraphs().isEmpty()) {
       notes.put("cleared", names(write.clearedGraphs().stream()));
       notes.put("clearedCount", write.clearedGraphs().size());

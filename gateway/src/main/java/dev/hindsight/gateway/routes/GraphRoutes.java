@@ -1,6 +1,9 @@
 package dev.hindsight.gateway.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -18,6 +21,7 @@ import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
+import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -78,11 +82,28 @@ final class GraphRoutes {
     exchange.response().json(200, Map.of("version", version));
   }
 
-  /** Every graph, or those of the store that {@code only-store} names. */
-  private static Dataset exported(Call call) {
+  static void claim(Call call) {
+    Exchange exchange = call.exchange();
+    Route.segments(exchange, 0);
+    exchange.allow("POST");
+    String text = call.parameters().one("prefix");
+    if (call.parameters().one("store") == null
+        || text == null
+        || text.getBytes(UTF_8).length > GraphPrefix.MAX_BYTES + 1) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "a claim takes store=NAME and prefix=TEXT, of at most %d bytes"
+              .formatted(GraphPrefix.MAX_BYTES));
+    }
+    long version = beginUpload(call, WriteKind.CLAIM).claim(GraphPrefix.parse(text));
+    exchange.response().json(200, Map.of("version", version));
+  }
+
+  /** The mask of all stores, or of the one that {@code only-store} names. */
+  private static long exported(Call call) {
     String name = call.parameters().one("only-store");
     if (name == null) {
-      return Dataset.EVERYTHING;
+      return Query.ALL_STORES;
     }
     Store store = call.catalog().layout().store(name);
     call.rights()
@@ -92,7 +113,7 @@ final class GraphRoutes {
     if (store == null) {
       throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
     }
-    return new Dataset(List.of(), Commits.graphsOf(store, call.catalog()));
+    return store.mask();
   }
 
   /**
@@ -176,11 +197,9 @@ final class GraphRoutes {
     Term graph = graphOf(call);
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
-    if (runs) {
-      call.admit(all, graph == null ? exported(call) : Lookups.only(graph));
-    }
-    // Being admitted may have taken a newer snapshot, with more graphs.
-    Dataset dataset = graph == null ? exported(call) : Lookups.only(graph);
+    Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
+    long stores = graph == null ? exported(call) : Query.ALL_STORES;
+    Query admitted = runs ? call.admit(all, dataset).within(stores) : null;
     exchange.response().header(Call.VERSION, call.catalog().version());
     if (graph != null) {
       requireExisting(call, graph);
@@ -189,8 +208,8 @@ final class GraphRoutes {
         graph == null
             ? new QuadAnswer(exchange)
             : new GraphAnswer(exchange, Format.chosenBy(exchange, true), GraphAnswer.AS_SELECTED);
-    if (runs) {
-      new Lookups(call, null).run(all, dataset, answer);
+    if (admitted != null) {
+      call.backend().runner().run(admitted, answer);
     }
     answer.finish();
   }

@@ -160,7 +160,15 @@ public final class Readiness {
                         "graph",
                         store.graph().text(),
                         "graphs",
-                        Fiber.inOneGo(catalog.graphs().size(), () -> graphsOf(store, catalog)),
+                        Fiber.inOneGo(
+                            catalog.homes().listed().size(), () -> graphsOf(store, catalog)),
+                        "prefixes",
+                        catalog.homes().claims().stream()
+                            .filter(claim -> claim.store() == store.id())
+                            .map(claim -> claim.prefix().toString())
+                            .toList(),
+                        "emptied",
+                        catalog.emptiedVersion(store.id()),
                         "readable",
                         survey.isReadable(store),
                         "writable",

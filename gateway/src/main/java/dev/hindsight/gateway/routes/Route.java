@@ -16,6 +16,7 @@ enum Route {
   DATA,
   LOAD,
   ROLLBACK,
+  CLAIM,
   EXPLAIN,
   SHAPES,
   QUERIES,
@@ -64,7 +65,7 @@ enum Route {
   boolean writes(Exchange exchange) {
     return !onlyReads(exchange)
         && switch (this) {
-          case UPDATE, DATA, LOAD, ROLLBACK, TOKENS -> true;
+          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };

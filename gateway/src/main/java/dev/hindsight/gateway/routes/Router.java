@@ -122,6 +122,7 @@ public final class Router implements Consumer<Exchange> {
       case DATA -> graphs.data(call);
       case LOAD -> graphs.load(call);
       case ROLLBACK -> GraphRoutes.rollback(call);
+      case CLAIM -> GraphRoutes.claim(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> AdminRoutes.tokens(call);

@@ -49,7 +49,7 @@ final class ServiceDescription {
     answer.add(dataset, TYPE, sd("Dataset"));
     answer.add(dataset, sd("defaultGraph"), Term.blank("union"));
     answer.add(Term.blank("union"), TYPE, sd("Graph"));
-    call.catalog().graphs().entrySet().stream()
+    call.catalog().homes().listed().entrySet().stream()
         .filter(home -> rights.canRead(home.getValue()) && home.getKey().kind() == TermKind.IRI)
         .limit(MAX_GRAPHS)
         .forEach(

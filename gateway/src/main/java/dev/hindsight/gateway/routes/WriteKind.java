@@ -17,6 +17,7 @@ enum WriteKind {
   LOAD_FILES("graph store default format name base skip-bad keep-labels delete replace"),
   REPLACE_BY_FILES("graph store default format name base skip-bad keep-labels replace"),
   ROLLBACK("store to"),
+  CLAIM("store prefix"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
   ADMINISTRATION("plan seconds keep-made");

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
@@ -34,6 +36,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What every kind of write shares: its default store, its key, the caller's rights, the commit. */
 public final class Commits {
@@ -45,6 +48,7 @@ public final class Commits {
 
   private final Call call;
   private final Store store;
+  private final @Nullable String named;
   private final RightOfWay rightOfWay;
   private String key;
 
@@ -57,7 +61,7 @@ public final class Commits {
     this.call = call;
     rightOfWay = new RightOfWay(call);
     call.rights().require(call.rights().write() != 0, "write");
-    String named = call.parameters().one("store");
+    named = call.parameters().one("store");
     Catalog known = call.backend().ledger().latest();
     // A store's id and name never change, so any catalog that has the store will do.
 
@@ -136,18 +140,19 @@ public final class Commits {
   }
 
   Write prepare(Write write) {
-    return write.withNewGraphStore(store.name()).withIdempotencyKey(key);
+    return write.withNewGraphStore(named).withIdempotencyKey(key);
   }
 
   /**
-   * Checks the caller's right to each graph. New ones are tied to the store that was checked, in
-   * case another write gives them a home first.
+   * Checks the caller's right to each graph. Unlisted ones are tied to the store that was checked,
+   * in case another write gives them a home first.
    */
   private Write authorize(Write write, Supplier<Stream<Term>> graphs) {
     Rights rights = call.rights();
     if (rights.write() == Rights.ALL) {
       return write;
     }
+    requireWritable(write.emptiedStores());
     Map<Term, String> homes = new HashMap<>(write.homes());
     Set<Term> checked = new HashSet<>();
     for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.breathe()) {
@@ -156,11 +161,20 @@ public final class Commits {
         continue;
       }
       rights.requireWrite(call.catalog(), graph, store);
-      if (call.catalog().home(graph) < 0) {
-        homes.put(graph, store.name());
+      GraphHomes known = call.catalog().homes();
+      if (!known.listed().containsKey(graph)) {
+        int home = known.home(graph);
+        homes.putIfAbsent(graph, (home < 0 ? store : call.catalog().layout().store(home)).name());
       }
     }
     return write.withHomes(homes);
+  }
+
+  private void requireWritable(long stores) {
+    call.rights()
+        .require(
+            (stores & ~call.rights().write()) == 0,
+            "write to every store that the request changes");
   }
 
   /** Checks and commits a write, and returns its version. */
@@ -179,18 +193,25 @@ public final class Commits {
   }
 
   /** Commits a load in place of all that the store holds. */
-  long replaceStore(BulkLoad load, Map<Term, String> homes, Set<Term> graphs) {
+  long replaceStore(BulkLoad load, Map<Term, String> homes) {
+    if ((load.stores() & ~store.mask()) != 0) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "what replaces store %s has a graph that now lives in another".formatted(store.name()));
+    }
     for (int attempt = 1; ; attempt++) {
       long beganNanos = System.nanoTime();
       Catalog catalog = call.renewCatalog();
       // A write that makes a new graph meanwhile must not survive in part.
       ReadSet reads = new ReadSet(catalog.version(), List.of(ReadSet.GRAPH_NAMES), 0);
       Write rest =
-          Write.of(graphsOf(store, catalog), List.of(), List.of())
+          ((catalog.homes().claimants() & store.mask()) != 0
+                  ? Write.EMPTY.emptying(store.mask())
+                  : Write.of(graphsOf(store, catalog), List.of(), List.of()))
               .withHomes(homes)
               .withReads(reads);
       try {
-        return commit(load, rest, graphs);
+        return commit(load, rest);
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.CONFLICT || attempt == REPLACE_ATTEMPTS) {
           throw failure;
@@ -202,22 +223,33 @@ public final class Commits {
     }
   }
 
-  /** Every graph whose home a store is. */
+  /** The graphs of a store that the catalog lists. */
   public static List<Term> graphsOf(Store store, Catalog catalog) {
     return Fiber.inOneGo(
-        catalog.graphs().size(),
+        catalog.homes().listed().size(),
         () ->
-            catalog.graphs().entrySet().stream()
+            catalog.homes().listed().entrySet().stream()
                 .filter(home -> home.getValue() == store.id())
                 .map(Map.Entry::getKey)
                 .toList());
   }
 
-  /** The same for a load into some graphs, and what goes with it. */
-  long commit(BulkLoad load, Write rest, Set<Term> graphs) {
-    authorize(rest, graphs::stream);
+  /** The same for a load whose feeds are closed, and what goes with it. */
+  long commit(BulkLoad load, Write rest) {
+    Write allowed =
+        authorize(
+            prepare(rest),
+            () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
+    requireWritable(load.stores());
     rightOfWay.give(null);
-    return decide(() -> load.commit(prepare(rest), call.deadline().remainingMillis()));
+    return decide(() -> load.commit(allowed, call.deadline().remainingMillis()));
+  }
+
+  /** Makes the store the home of all new graphs under a prefix, and returns the version. */
+  public long claim(GraphPrefix prefix) {
+    call.rights().requireAdmin();
+    call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
+    return decide(() -> call.backend().writer().claim(new GraphHomes.Claim(prefix, store.id())));
   }
 
   /**

@@ -16,8 +16,6 @@ import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
-  private final Set<Term> checkedGraphs = ConcurrentHashMap.newKeySet();
+
   private @Nullable BulkLoad bulk;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
@@ -71,16 +69,15 @@ final class LoadIntake {
     return sinks.stream().mapToLong(sink -> sink.count).sum();
   }
 
+  /** Refuses early, and by name, what the commit would. */
   private void checkGraph(Term graph) {
-    if (checkedGraphs.add(graph)) {
-      rights.requireWrite(catalog, graph, commits.store());
-      int home = catalog.home(graph);
-      if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
-        throw new HindsightException(
-            ErrorCode.CONFLICT,
-            "the files replace store %s, and name the graph %s of store %s"
-                .formatted(commits.store().name(), graph, catalog.layout().store(home).name()));
-      }
+    rights.requireWrite(catalog, graph, commits.store());
+    int home = catalog.home(graph);
+    if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "the files replace store %s, and name the graph %s of store %s"
+              .formatted(commits.store().name(), graph, catalog.layout().store(home).name()));
     }
   }
 
@@ -108,10 +105,11 @@ final class LoadIntake {
       call.renewCatalog();
     }
     if (bulk != null) {
+      call.rights().requireWrite(call.catalog(), usualGraph, commits.store());
       RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
-          ? commits.replaceStore(bulk, rest.homes(), checkedGraphs)
-          : commits.commit(bulk, rest, checkedGraphs);
+          ? commits.replaceStore(bulk, rest.homes())
+          : commits.commit(bulk, rest);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(
@@ -129,6 +127,7 @@ final class LoadIntake {
   private final class Sink implements QuadSink {
     private final Slice usual = new Slice().set(usualGraph);
     private final List<Quad> held = new ArrayList<>();
+    private Term checked = usualGraph;
     private long heldBytes;
     private long count;
     private BulkLoad.@Nullable Feed feed;
@@ -145,7 +144,11 @@ final class LoadIntake {
       }
       if (named != null
           && (rights.write() != Rights.ALL || mode == UploadedFiles.Mode.REPLACE_STORE)) {
-        checkGraph(named.toTerm());
+        Term name = named.toTerm();
+        if (!name.equals(checked)) {
+          checkGraph(name);
+          checked = name;
+        }
       }
       if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {
         throw new HindsightException(

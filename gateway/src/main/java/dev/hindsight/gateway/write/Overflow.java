@@ -2,8 +2,9 @@ package dev.hindsight.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
-import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
@@ -24,7 +25,6 @@ final class Overflow implements AutoCloseable {
   private final Call call;
   private final Commits commits;
   private final Pending pending;
-  private final Set<Term> graphs = new HashSet<>();
 
   /**
    * What earlier operations inserted and this one deletes. A load's deletes come before inserts.
@@ -59,17 +59,19 @@ final class Overflow implements AutoCloseable {
     Load open = load;
     deleted += deletes.size();
     inserted += inserts.size();
+    Rights rights = call.rights();
+    Catalog catalog = call.catalog();
     onWorker(
         () -> {
           for (Quad quad : deletes) {
-            graphs.add(quad.graph());
+            rights.requireWrite(catalog, quad.graph(), commits.store());
             open.deleter.add(quad);
             if (pending.inserted().contains(quad)) {
               undone.add(quad);
             }
           }
           for (Quad quad : inserts) {
-            graphs.add(quad.graph());
+            rights.requireWrite(catalog, quad.graph(), commits.store());
             open.inserter.add(quad);
           }
         });
@@ -91,9 +93,8 @@ final class Overflow implements AutoCloseable {
         });
     RequestEvents.note(held, call.exchange());
     call.exchange().notes().putAll(Map.of("inserted", inserted, "deleted", deleted));
-    graphs.addAll(held.clearedGraphs());
-    graphs.addAll(held.homes().keySet());
-    return commits.commit(open.bulk, held.withoutQuads(), graphs);
+
+    return commits.commit(open.bulk, held.withoutQuads());
   }
 
   /** Feeds block. */

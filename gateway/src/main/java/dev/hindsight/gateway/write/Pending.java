@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -38,18 +39,26 @@ final class Pending implements Transaction, AutoCloseable {
   private final QuadSet inserts = new QuadSet();
   private final Map<Term, String> homes = new HashMap<>();
   private final Set<ReadSet.Entry> reads = new LinkedHashSet<>();
+  private long emptiedStores;
+  private GraphHomes emptiedHomes = GraphHomes.EMPTY;
   private long storesRead;
   private long usedBytes;
   private long chargedBytes;
 
   @Override
   public boolean hasChanges() {
-    return !(cleared.isEmpty() && deletes.isEmpty() && inserts.all().isEmpty());
+    return emptiedStores != 0
+        || !(cleared.isEmpty() && deletes.isEmpty() && inserts.all().isEmpty());
   }
 
   @Override
   public boolean hides(Quad quad) {
-    return deletes.contains(quad) || cleared.contains(quad.graph());
+    return deletes.contains(quad) || cleared.contains(quad.graph()) || isEmptied(quad.graph());
+  }
+
+  private boolean isEmptied(Term graph) {
+    int home = emptiedStores == 0 ? GraphHomes.NONE : emptiedHomes.home(graph);
+    return home != GraphHomes.NONE && (emptiedStores >>> home & 1) != 0;
   }
 
   @Override
@@ -149,6 +158,12 @@ final class Pending implements Transaction, AutoCloseable {
     }
   }
 
+  /** Clears all that some stores hold. What the update has inserted stays. */
+  void empty(long stores, GraphHomes graphHomes) {
+    emptiedStores |= stores;
+    emptiedHomes = graphHomes;
+  }
+
   void assign(Term graph, Store store) {
     homes.put(graph, store.name());
   }
@@ -159,6 +174,7 @@ final class Pending implements Transaction, AutoCloseable {
 
   Write toWrite(LongSupplier readVersion) {
     return Write.of(List.copyOf(cleared), List.copyOf(deletes), List.copyOf(inserts.all()))
+        .emptying(emptiedStores)
         .withHomes(homes)
         .withReads(hasRead() ? readSet(readVersion.getAsLong()) : null);
   }

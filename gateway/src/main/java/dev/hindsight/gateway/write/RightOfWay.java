@@ -82,6 +82,7 @@ final class RightOfWay implements AutoCloseable {
     return claim != null
         && claim.owner != owner
         && (write == null
+            || write.emptiedStores() != 0
             || write.clearedGraphs().size() + write.deletes().size() + write.inserts().size()
                 > MOST_COMPARED_QUADS
             || (claim.graphNames

@@ -11,7 +11,6 @@ import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
@@ -58,7 +57,7 @@ public final class Rollback {
               Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
-      return commits.replaceStore(load, Map.of(), Set.of(store.graph()));
+      return commits.replaceStore(load, Map.of());
     } finally {
       load.abort();
     }

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -10,7 +11,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -113,7 +113,7 @@ final class UpdateRun {
         modify.setElement(patternOf(delete));
         modify(modify);
       }
-      case UpdateDropClear clear -> pending.clear(graphsOf(clear.getTarget()));
+      case UpdateDropClear clear -> clear(clear.getTarget());
       case UpdateCreate create -> create(create);
       case UpdateBinaryOp transfer -> transfer(transfer);
       case UpdateLoad load -> load(load);
@@ -281,28 +281,53 @@ final class UpdateRun {
     return pattern;
   }
 
-  private Set<Term> graphsOf(Target target) {
+  private void clear(Target target) {
     if (!target.isAll() && !target.isAllNamed()) {
-      return Set.of(graphOf(target));
+      pending.clear(Set.of(graphOf(target)));
+      return;
     }
     // A write that makes a new graph meanwhile must not survive in part.
     pending.readGraphNames();
-    Rights rights = call.rights();
+    GraphHomes homes = call.catalog().homes();
+    long unlisted = homes.claimants() & call.rights().read();
+    long listed = call.rights().read() & ~unlisted;
     Set<Term> graphs = new LinkedHashSet<>();
-    call.catalog()
-        .graphs()
+    homes
+        .listed()
         .forEach(
             (graph, home) -> {
-              if (rights.canRead(home)) {
+              if ((listed >>> home & 1) != 0) {
                 graphs.add(graph);
               }
               pace();
             });
     pending.inserted().forEach(quad -> graphs.add(quad.graph()));
+    Found spared = new Found();
     if (target.isAllNamed()) {
       graphs.remove(store.graph());
+      if ((unlisted & store.mask()) != 0) {
+        // The store is emptied as a whole, so its default graph is written again.
+        spared = copies(store.graph(), store.graph());
+      }
     }
-    return graphs;
+    pending.clear(graphs);
+    pending.empty(unlisted, homes);
+    spared.apply();
+  }
+
+  private Found copies(Term source, Term target) {
+    Found copies = new Found();
+    lookups.select(
+        Lookups.allTriples(),
+        Lookups.only(source),
+        row ->
+            copies.insert(
+                new Quad(
+                    requireNonNull(row[0]),
+                    requireNonNull(row[1]),
+                    requireNonNull(row[2]),
+                    target)));
+    return copies;
   }
 
   private Term graphOf(Target target) {
@@ -314,7 +339,8 @@ final class UpdateRun {
     if (!create.isSilent() && holdsTriples(graph)) {
       throw new HindsightException(ErrorCode.CONFLICT, "the graph " + graph + " exists already");
     }
-    if (call.catalog().home(graph) < 0 && call.parameters().one("store") != null) {
+    if (!call.catalog().homes().listed().containsKey(graph)
+        && call.parameters().one("store") != null) {
       pending.assign(graph, store);
     }
   }
@@ -330,17 +356,7 @@ final class UpdateRun {
     if (source.equals(target)) {
       return;
     }
-    Found copies = new Found();
-    lookups.select(
-        Lookups.allTriples(),
-        Lookups.only(source),
-        row ->
-            copies.insert(
-                new Quad(
-                    requireNonNull(row[0]),
-                    requireNonNull(row[1]),
-                    requireNonNull(row[2]),
-                    target)));
+    Found copies = copies(source, target);
     if (copies.isEmpty() && !transfer.getSrc().isDefault()) {
       if (transfer.isSilent()) {
         return;

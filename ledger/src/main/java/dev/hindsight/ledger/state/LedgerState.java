@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
@@ -38,8 +39,6 @@ public final class LedgerState {
 
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
-
-  public static final int MAX_GRAPHS = 250_000;
 
   static final int MAX_SETTINGS = 16_384;
   static final int MAX_SETTING_CHARACTERS = 16_384;
@@ -145,6 +144,9 @@ public final class LedgerState {
     if (commit.homeless().stream().anyMatch(graph -> catalog.home(graph) >= 0)) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
+    if (catalog.hasWithdrawn(record)) {
+      return new Refused(Reason.GRAPH_HOME, "a store of the write has just been emptied");
+    }
     if (!isWellFormed(record, catalog.layout()) || commit.epoch() > catalog.layout().epoch()) {
       return invalid("the commit names a shard, store or epoch that does not exist");
     }
@@ -175,8 +177,13 @@ public final class LedgerState {
     } catch (HindsightException conflict) {
       return new Refused(Reason.GRAPH_HOME, conflict.getMessage());
     }
-    if (next.graphs().size() > Math.max(MAX_GRAPHS, catalog.graphs().size())) {
-      return abort(record.id(), invalid("a cluster has at most " + MAX_GRAPHS + " graphs"));
+    if (next.homes().listed().size()
+        > Math.max(GraphHomes.MAX_LISTED, catalog.homes().listed().size())) {
+      return abort(
+          record.id(),
+          invalid(
+              "a cluster has at most %,d graphs whose names share no prefix"
+                  .formatted(GraphHomes.MAX_LISTED)));
     }
     if (next.contentBytes() > Math.max(mostContentBytes, catalog.contentBytes())) {
       return abort(
@@ -266,7 +273,7 @@ public final class LedgerState {
   }
 
   private void advanceTo(Catalog next) {
-    if (next.graphs().size() > catalog.graphs().size()) {
+    if (next.homes().hasGrownFrom(catalog.homes())) {
       recent.addGraph(next.version());
     }
     catalog = next;

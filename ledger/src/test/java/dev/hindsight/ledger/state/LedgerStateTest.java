@@ -12,6 +12,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.ReadSet;
@@ -178,11 +179,11 @@ class LedgerStateTest {
   @Test
   void aWriteThatWouldPassTheLimitOnGraphsIsRefused() {
     CommitRecordBuilder graphs = CommitRecord.builder();
-    IntStream.range(0, LedgerState.MAX_GRAPHS).forEach(i -> graphs.graph(iri("g" + i), 0));
+    IntStream.range(0, GraphHomes.MAX_LISTED).forEach(i -> graphs.graph(iri("g" + i), 0));
 
     assertRefused(
         Reason.INVALID, state.execute(Writes.commit(graphs.build(Writes.id(0)), List.of())));
-    assertEquals(2, state.catalog().graphs().size());
+    assertEquals(2, state.catalog().homes().listed().size());
   }
 
   private Command.Commit newGraph(int number) {

@@ -148,7 +148,7 @@ public final class ResultCache implements QueryRunner {
   }
 
   public synchronized void changed(Change change, Catalog after) {
-    if (heard == null || heard.summary() != after.summary() || heard.graphs() != after.graphs()) {
+    if (heard == null || heard.summary() != after.summary() || heard.homes() != after.homes()) {
       clock.touchAll(after.version());
     } else if (change instanceof CommitRecord record) {
       clock.touch(record, after.version());

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Makes the operators that reach beyond the gateway. */
 record GatewayLeaves(Catalog catalog) implements Leaves {
-  /** No index leads from a graph to its triples, so each probe may cost a scan of its store. */
+  /** Past so many, one pass over all quads is quicker than a request for each graph. */
   private static final int MOST_PROBED_GRAPHS = 256;
 
   @Override
@@ -33,10 +33,15 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   public Operator graphNames(int slot, Operator probe, Operator scan) {
     Operator names = possibleNames(slot);
     return (run, input, sink) ->
-        candidates(((QueryRun) run).query()).limit(MOST_PROBED_GRAPHS + 1).count()
-                > MOST_PROBED_GRAPHS
+        areMany(((QueryRun) run).query())
             ? scan.run(run, input, sink)
             : names.run(run, input, named -> probe.run(run, named, sink));
+  }
+
+  private static boolean areMany(Query query) {
+    return (query.dataset().namedGraphs() == null
+            && (query.catalog().homes().claimants() & query.stores()) != 0)
+        || candidates(query).limit(MOST_PROBED_GRAPHS + 1).count() > MOST_PROBED_GRAPHS;
   }
 
   private static Operator possibleNames(int slot) {
@@ -68,7 +73,7 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
     }
     Transaction transaction = query.transaction();
     return Stream.concat(
-        query.catalog().graphs().keySet().stream(),
+        query.catalog().homes().listed().keySet().stream(),
         transaction == null ? Stream.empty() : transaction.inserted().stream().map(Quad::graph));
   }
 }

@@ -1,0 +1,284 @@
+package dev.hindsight.catalog;
+
+import dev.hindsight.catalog.CommitRecord.GraphHome;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/**
+ * The home store of each graph. Immutable.
+ *
+ * <p>Graphs are listed by name until the list is full. Then a store claims the prefixes that many
+ * of its names share, and is the home of every graph under them that is not listed, written or not.
+ * A claim moves no graph: a name that had no home had no quad. So a graph's home changes only when
+ * its store is emptied as a whole, which gives up the store's claims.
+ */
+public final class GraphHomes {
+  public static final int NONE = -1;
+  public static final int MAX_LISTED = 250_000;
+  public static final int MAX_PREFIXES = 1024;
+  public static final GraphHomes EMPTY = new GraphHomes(HashTreePMap.empty(), new TreeMap<>(), 0);
+
+  /** A store's own graph is always listed, and a name that looks like one has no other home. */
+  private static final GraphPrefix RESERVED = GraphPrefix.parse(Store.GRAPH_PREFIX);
+
+  public record Claim(GraphPrefix prefix, int store) {}
+
+  private final PMap<Term, Integer> listed;
+
+  /** By the start of the prefix. No two overlap. */
+  private final NavigableMap<Term, Claim> claims;
+
+  private final long listedBytes;
+
+  private GraphHomes(
+      PMap<Term, Integer> listed, NavigableMap<Term, Claim> claims, long listedBytes) {
+    this.listed = listed;
+    this.claims = claims;
+    this.listedBytes = listedBytes;
+  }
+
+  /** A store's id, or {@link #NONE}. */
+  public int home(Term graph) {
+    Integer store = listed.get(graph);
+    if (store != null) {
+      return store;
+    }
+    Claim claim = claimOn(graph);
+    return claim == null ? NONE : claim.store;
+  }
+
+  /** The claim that gives a graph its home, if one does. */
+  public @Nullable Claim claimOn(Term graph) {
+    Map.Entry<Term, Claim> nearest = claims.floorEntry(graph);
+    return nearest != null
+            && nearest.getValue().prefix.covers(graph)
+            && !RESERVED.covers(graph)
+            && !listed.containsKey(graph)
+        ? nearest.getValue()
+        : null;
+  }
+
+  public Map<Term, Integer> listed() {
+    return listed;
+  }
+
+  public List<Claim> claims() {
+    return List.copyOf(claims.values());
+  }
+
+  /** The mask of the stores whose graphs are not all listed. */
+  public long claimants() {
+    long stores = 0;
+    for (Claim claim : claims.values()) {
+      stores |= 1L << claim.store;
+    }
+    return stores;
+  }
+
+  /** No less than the listed names take when encoded. */
+  public long bytes() {
+    return listedBytes;
+  }
+
+  /** Whether this may have graphs that an earlier one had no name for. */
+  public boolean hasGrownFrom(GraphHomes earlier) {
+    return this != earlier
+        && (listed.size() > earlier.listed.size() || !claims.equals(earlier.claims));
+  }
+
+  /** Whether a prefix overlaps none of another store. */
+  public boolean allows(Claim claim) {
+    return claims.values().stream()
+        .noneMatch(other -> other.store != claim.store && other.prefix.overlaps(claim.prefix));
+  }
+
+  /** Fails as {@code CONFLICT} unless the claims could be made. */
+  public void requireAllowed(Collection<Claim> more) {
+    new GraphHomes(HashTreePMap.empty(), claims, 0).claiming(more);
+  }
+
+  /**
+   * Claims that would shorten the list, if there are any, for the store with the most names that
+   * has some. It takes a while.
+   *
+   * @param coming names that are about to be listed, with their stores
+   */
+  public List<Claim> proposals(Map<Term, Integer> coming) {
+    Map<Integer, List<Term>> byStore = new HashMap<>();
+    Stream.concat(
+            listed.entrySet().stream().filter(home -> !RESERVED.covers(home.getKey())),
+            coming.entrySet().stream().filter(home -> home(home.getKey()) == NONE))
+        .forEach(
+            home ->
+                byStore
+                    .computeIfAbsent(home.getValue(), _ -> new ArrayList<>())
+                    .add(home.getKey()));
+    return byStore.entrySet().stream()
+        .sorted(Comparator.comparingInt(names -> -names.getValue().size()))
+        .map(
+            names ->
+                GraphPrefix.common(
+                        names.getValue(), prefix -> allows(new Claim(prefix, names.getKey())))
+                    .stream()
+                    .limit(MAX_PREFIXES - claims.size())
+                    .map(prefix -> new Claim(prefix, names.getKey()))
+                    .toList())
+        .filter(found -> !found.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** With one more name, whatever home it had. */
+  public GraphHomes listing(Term graph, int store) {
+    return new GraphHomes(
+        listed.plus(graph, store),
+        claims,
+        listedBytes + (listed.containsKey(graph) ? 0 : Catalog.bytes(graph)));
+  }
+
+  /** With more claims, and without the names that they make needless. */
+  public GraphHomes claiming(Collection<Claim> more) {
+    return claiming(more, 0);
+  }
+
+  /** The names and claims of some stores give way, where those of any other are a conflict. */
+  private GraphHomes claiming(Collection<Claim> more, long yielding) {
+    NavigableMap<Term, Claim> next = new TreeMap<>(claims);
+    for (Claim claim : more) {
+      next.values()
+          .removeIf(
+              old ->
+                  old.store != claim.store
+                      && isIn(yielding, old.store)
+                      && old.prefix.overlaps(claim.prefix));
+      if (!new GraphHomes(listed, next, listedBytes).allows(claim)) {
+        throw conflict("another store holds graphs whose names begin with " + claim.prefix);
+      }
+      if (next.values().stream().noneMatch(old -> old.prefix.covers(claim.prefix.start()))) {
+        next.values().removeIf(old -> claim.prefix.covers(old.prefix.start()));
+        next.put(claim.prefix.start(), claim);
+      }
+    }
+    if (next.size() > MAX_PREFIXES) {
+      throw conflict("a cluster has at most %,d prefixes of graphs".formatted(MAX_PREFIXES));
+    }
+    if (next.equals(claims)) {
+      return this;
+    }
+    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), next, 0);
+    return bare.listingAll(
+        listed,
+        (graph, store) -> {
+          int claimant = bare.home(graph);
+          return claimant == NONE || (claimant != store && !isIn(yielding, store));
+        });
+  }
+
+  private GraphHomes listingAll(Map<Term, Integer> names, BiPredicate<Term, Integer> wanted) {
+    GraphHomes homes = this;
+    for (Map.Entry<Term, Integer> name : names.entrySet()) {
+      if (wanted.test(name.getKey(), name.getValue())) {
+        homes = homes.listing(name.getKey(), name.getValue());
+      }
+    }
+    return homes;
+  }
+
+  /** After a record. One that contradicts this is thrown. */
+  GraphHomes after(CommitRecord record, Layout layout) {
+    GraphHomes homes = this;
+    long yielding = 0;
+    List<Claim> more = new ArrayList<>(0);
+    for (GraphHome entry : record.graphs()) {
+      if (entry.graph().equals(GraphHome.EMPTIED)) {
+        NavigableMap<Term, Claim> kept = new TreeMap<>(homes.claims);
+        kept.values().removeIf(claim -> claim.store == entry.store());
+        homes = new GraphHomes(listed, kept, listedBytes);
+      } else if (entry.graph().equals(GraphHome.SURVEYED)) {
+        yielding |= 1L << entry.store();
+      } else if (entry.isClaim()) {
+        more.add(entry.claim());
+      }
+    }
+    homes = more.isEmpty() ? homes : homes.claiming(more, yielding);
+    for (GraphHome entry : record.graphs()) {
+      if (entry.isName()) {
+        homes = homes.assigning(entry.graph(), layout.store(entry.store()), layout, yielding);
+      }
+    }
+    return homes;
+  }
+
+  /** With the own graph of every store. */
+  GraphHomes in(Layout layout) {
+    GraphHomes homes = this;
+    for (Store store : layout.stores()) {
+      homes = homes.assigning(store.graph(), store, layout, 0);
+    }
+    return homes;
+  }
+
+  private GraphHomes assigning(Term graph, Store store, Layout layout, long yielding) {
+    int home = home(graph);
+    if (home == store.id()) {
+      return this;
+    }
+    if (home != NONE && !isIn(yielding, home) && (yielding == 0 || listed.containsKey(graph))) {
+      throw conflict(
+          "graph %s lives in store %s, not in %s"
+              .formatted(graph, layout.store(home).name(), store.name()));
+    }
+    return listing(graph, store.id());
+  }
+
+  private static boolean isIn(long stores, int store) {
+    return (stores >>> store & 1) != 0;
+  }
+
+  private static HindsightException conflict(String message) {
+    return new HindsightException(ErrorCode.CONFLICT, message);
+  }
+
+  /** All names and claims, as a record lists them. */
+  public List<GraphHome> entries() {
+    return Stream.concat(
+            new TreeMap<>(listed)
+                .entrySet().stream().map(home -> new GraphHome(home.getKey(), home.getValue())),
+            claims.values().stream().map(GraphHome::of))
+        .toList();
+  }
+
+  /** Takes what {@link #entries} gave. */
+  public static GraphHomes of(List<GraphHome> entries) {
+    GraphHomes homes =
+        EMPTY.claiming(entries.stream().filter(GraphHome::isClaim).map(GraphHome::claim).toList());
+    for (GraphHome entry : entries) {
+      homes = entry.isName() ? homes.listing(entry.graph(), entry.store()) : homes;
+    }
+    return homes;
+  }
+
+  public void encode(Encoder out) {
+    out.list(entries(), (_, home) -> out.term(home.graph()).number(home.store()));
+  }
+
+  public static GraphHomes decode(Decoder in, int stores) {
+    return of(in.list(_ -> new GraphHome(in.term(), in.below(stores))));
+  }
+}

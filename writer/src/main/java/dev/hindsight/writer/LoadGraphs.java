@@ -1,0 +1,132 @@
+package dev.hindsight.writer;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Routes the graphs of a load, in bounded memory. It keeps their names until the catalog has no
+ * room for them. Then it has prefixes claimed, and forgets the names under those: a claim lasts
+ * until its store is emptied, which the commit checks.
+ */
+final class LoadGraphs {
+  private final PrefixClaims claims;
+  private final Write rest;
+  private final long beganVersion;
+
+  /** With their stores. Those under a claim are here only while the load has few. */
+  private final Map<Term, Integer> names = new HashMap<>();
+
+  private final Set<GraphHomes.Claim> relied = new HashSet<>();
+  private Catalog catalog;
+  private Homes homes;
+  private long nameBytes;
+  private boolean complete = true;
+  private long newNames;
+  private long newBytes;
+  private long otherBytes;
+
+  LoadGraphs(PrefixClaims claims, Catalog catalog, Write rest) {
+    this.claims = claims;
+    this.catalog = catalog;
+    this.rest = rest;
+    beganVersion = catalog.version();
+    homes = new Homes(catalog, rest);
+  }
+
+  /** The store for a graph's quads, or {@link Homes#NONE} if they are deleted and it has none. */
+  synchronized int enter(Term graph, boolean deleting) {
+    int store = deleting ? homes.existing(graph) : homes.forInsert(graph);
+    if (store == Homes.NONE) {
+      return store;
+    }
+    GraphHomes.Claim claim = catalog.homes().claimOn(graph);
+    if (claim != null && nameBytes > LoadContents.LISTED_BYTES) {
+      relied.add(claim);
+      complete = false;
+    } else if (names.putIfAbsent(graph, store) == null) {
+      nameBytes += Catalog.bytes(graph);
+      countIfNew(graph);
+      makeRoomIfShort();
+    }
+    return store;
+  }
+
+  /** Notes that the load adds something else to the catalog. */
+  synchronized void reserve(long bytes) {
+    otherBytes += bytes;
+    makeRoomIfShort();
+  }
+
+  private void countIfNew(Term graph) {
+    if (catalog.home(graph) == Homes.NONE) {
+      newNames++;
+      newBytes += Catalog.bytes(graph);
+    }
+  }
+
+  private void makeRoomIfShort() {
+    if (!LoadLimits.hasRoom(catalog, newNames, newBytes + otherBytes)) {
+      follow(claims.makeRoom(names, otherBytes));
+      LoadLimits.requireRoom(catalog, newNames, newBytes + otherBytes);
+    }
+  }
+
+  /** For the end of the load, since others may have taken the room meanwhile. It may block. */
+  synchronized void settle(Catalog latest) {
+    follow(latest);
+    makeRoomIfShort();
+  }
+
+  private void follow(Catalog later) {
+    catalog = later;
+    homes = new Homes(catalog, rest);
+    newNames = 0;
+    newBytes = 0;
+    names.forEach(
+        (graph, store) -> {
+          Homes.requireAtMost(catalog, graph, store);
+          countIfNew(graph);
+        });
+    if (nameBytes > LoadContents.LISTED_BYTES) {
+      complete &= !names.keySet().removeIf(this::relyOnClaim);
+    }
+  }
+
+  private boolean relyOnClaim(Term graph) {
+    GraphHomes.Claim claim = catalog.homes().claimOn(graph);
+    if (claim != null) {
+      relied.add(claim);
+    }
+    return claim != null;
+  }
+
+  synchronized Map<Term, Integer> names() {
+    return Map.copyOf(names);
+  }
+
+  /** Whether {@link #names} has every graph of the load. */
+  synchronized boolean isComplete() {
+    return complete;
+  }
+
+  /** Makes the claims again, since the load itself may empty their store. */
+  synchronized void describe(Catalog now, CommitRecordBuilder record) {
+    for (GraphHomes.Claim claim : relied) {
+      if (now.emptiedVersion(claim.store()) > beganVersion) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "store %s was emptied during the load; load again"
+                .formatted(now.layout().store(claim.store()).name()));
+      }
+      record.claim(claim);
+    }
+  }
+}
