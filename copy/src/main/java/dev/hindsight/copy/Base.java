@@ -80,8 +80,9 @@ final class Base {
   /** Takes it from another holder if one has it or will, and else from the replicas. */
   void build(PeerCopies peers, List<String> holders, long expectedBytes) throws IOException {
     requireDisk(copy.folder, expectedBytes);
+    LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Path data = copy.folder.resolve(DATA);
-    Position borrowed = peers.borrow(copy.scope, holders, expectedBytes, data, copy::checkOpen);
+    Position borrowed = peers.borrow(holders, expectedBytes);
     if (borrowed == null) {
       copy.open(ShardStore.openResident(data));
       extract(lagging());
@@ -131,6 +132,7 @@ final class Base {
   void extract(List<Integer> stores) throws IOException {
     Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
     try {
+      long start = System.nanoTime();
       AtomicLong total = new AtomicLong(copy.bytes());
       List<Extracted> answered =
           stores.stream()
@@ -143,6 +145,10 @@ final class Base {
               .toList();
       List<Path> files = answered.stream().flatMap(store -> store.files.stream()).toList();
       long extractBytes = bytesOf(files);
+      LOG.info(
+          "Extracts of {} MiB came in {} ms",
+          extractBytes >> 20,
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
       // A merge's tables and pages take about as much memory as its inputs.
       room.makeFor(copy, extractBytes);
       List<Path> merged =

@@ -44,22 +44,22 @@ record Bookmark(CopyScope scope, String history, Position position, long ownVers
     return history.equals(later.history()) && position.leadsTo(later);
   }
 
-  /** It is not synced: an older bookmark, or none, only costs time. */
+  /** It is synced, since a power cut would otherwise have every copy built anew at once. */
   void write(Path folder) throws IOException {
     byte[] body =
         position.encode(scope.encode(new Encoder()).string(history)).number(ownVersion).toBytes();
     byte[] file =
         new Encoder().number(FORMAT).bytes(body).fixed(Checksums.of(body, body.length)).toBytes();
-    Files.move(
-        Files.write(folder.resolve(NAME + ".draft"), file),
-        folder.resolve(NAME),
-        StandardCopyOption.ATOMIC_MOVE);
+    Path draft = Files.write(folder.resolve(NAME + ".draft"), file);
+    Folders.sync(draft);
+    Files.move(draft, folder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
   }
 
   /** Deletes all in a folder of copies but the data of one that has a bookmark, and names that. */
   static @Nullable Path keepOne(Path copies) throws IOException {
     Path kept = null;
-    for (Path folder : Folders.list(Files.createDirectories(copies))) {
+    for (Path folder : Folders.list(Folders.create(copies))) {
       if (kept != null || read(folder) == null) {
         Folders.delete(folder);
         continue;

@@ -79,7 +79,8 @@ final class Copy {
   private volatile @Nullable String stranded;
 
   private volatile boolean ended;
-  private volatile long savedVersion = -1;
+  private final Object saving = new Object();
+  private long savedVersion = -1;
 
   /** A copy with no base yet. The callback runs under its lock. */
   Copy(CopyScope scope, Path folder, LoadFiles loads, Catalog heard, Runnable onLag) {
@@ -327,9 +328,14 @@ final class Copy {
     Position position = positionIfCurrent();
     ShardStore open = store;
     String history = heard().history();
-    if (position != null && open != null && history != null && position.version() != savedVersion) {
-      new Bookmark(scope, history, position, open.flush()).write(folder);
-      savedVersion = position.version();
+    synchronized (saving) {
+      if (position != null
+          && open != null
+          && history != null
+          && position.version() > savedVersion) {
+        new Bookmark(scope, history, position, open.flush()).write(folder);
+        savedVersion = position.version();
+      }
     }
   }
 

@@ -90,9 +90,18 @@ public final class ExtractService implements AutoCloseable {
 
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
-    if (in.natural() == LentFiles.READ) {
-      return BlockingWork.call(threads, () -> LentFiles.read(loans, in));
-    }
+    return switch (in.natural()) {
+      case LentFiles.READ ->
+          BlockingWork.call(threads, () -> LentFiles.Chunk.decode(in).readFrom(loans));
+      case LentFiles.RETURN ->
+          CompletableFuture.runAsync(() -> loans.end(in.fixed()), threads)
+              .thenApply(_ -> new byte[0]);
+      case EXTRACT -> poll(in);
+      default -> throw Decoder.malformed("unknown request about an extract");
+    };
+  }
+
+  private CompletableFuture<byte[]> poll(Decoder in) {
     long id = in.fixed();
     if (!jobs.containsKey(id)
         && jobs.values().stream().filter(job -> !job.offer.isDone()).count() >= MOST_JOBS) {

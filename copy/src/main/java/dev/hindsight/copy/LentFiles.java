@@ -8,45 +8,61 @@ import dev.hindsight.replica.Loans;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.protocol.SegmentFile;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Both ends of reading the files that another node has lent. */
-final class LentFiles {
-  /** The first number of a request for a chunk, in either service. */
+/** Reads the files that another node has lent. Methods block. */
+record LentFiles(Network network, String node, Service service, Runnable checkCancelled) {
+  /** The first number of a request for a {@link Chunk}, in either service. */
   static final int READ = 0;
 
+  /** The same for the message that a loan, which follows, has been read. */
+  static final int RETURN = 3;
+
   /** Encrypting a chunk holds an event loop at both ends. */
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /** Enough to hide round trips and disks. Queries on the same connection wait behind them. */
+  private static final int CHUNKS_UNDER_WAY = 8;
 
   private static final long ANSWER_MILLIS = 10_000;
 
   /** A node that was at work on a request may be overloaded for this long before it is given up. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(40);
 
-  private LentFiles() {}
+  /** Part of a lent file. */
+  record Chunk(long loan, int file, long offset) {
+    static Chunk decode(Decoder in) {
+      return new Chunk(in.fixed(), in.natural(), in.number());
+    }
 
-  /** Answers the rest of a request for a chunk. It blocks. */
-  static byte[] read(Loans loans, Decoder in) throws IOException {
-    return loans.read(in.fixed(), in.natural(), in.number(), CHUNK_BYTES);
+    byte[] request() {
+      return new Encoder().number(READ).fixed(loan).number(file).number(offset).toBytes();
+    }
+
+    byte[] readFrom(Loans loans) throws IOException {
+      return loans.read(loan, file, offset, CHUNK_BYTES);
+    }
   }
+
+  private record Asked(Chunk chunk, long nanos, CompletableFuture<byte[]> reply) {}
 
   /**
    * Asks a node that has answered before. Starting again elsewhere would add to the load that makes
    * it slow, so only a quick failure, as of a node that is down, is final at once.
    */
-  static byte[] insist(
-      Network network, String node, Service service, byte[] request, Runnable checkCancelled) {
-    long start = System.nanoTime();
-    while (true) {
-      checkCancelled.run();
-      long sent = System.nanoTime();
+  byte[] insist(byte[] request) {
+    return insist(request, System.nanoTime(), call(request));
+  }
+
+  private byte[] insist(byte[] request, long start, CompletableFuture<byte[]> first) {
+    long sent = start;
+    for (CompletableFuture<byte[]> reply = first; ; reply = call(request)) {
       try {
-        return Fiber.await(network.call(node, service, request, ANSWER_MILLIS));
+        return Fiber.await(reply);
       } catch (HindsightException failure) {
         long now = System.nanoTime();
         if (failure.code() != ErrorCode.NODE_UNREACHABLE
@@ -54,37 +70,54 @@ final class LentFiles {
             || now - start > PATIENCE_NANOS) {
           throw failure;
         }
+        sent = now;
       }
     }
   }
 
-  /** Copies all files of an offer into a folder. It blocks, and the caller checks them. */
-  static List<Path> download(
-      Network network,
-      String node,
-      Service service,
-      Loans.Offer offer,
-      Path folder,
-      Runnable checkCancelled)
-      throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (Loans.Item item : offer.files()) {
-      int index = files.size();
-      files.add(folder.resolve(item.name()));
-      SegmentFile.download(
-          offset -> {
-            byte[] request =
-                new Encoder()
-                    .number(READ)
-                    .fixed(offer.loan())
-                    .number(index)
-                    .number(offset)
-                    .toBytes();
-            return insist(network, node, service, request, checkCancelled);
-          },
-          item.length(),
-          files.getLast());
+  private CompletableFuture<byte[]> call(byte[] request) {
+    checkCancelled.run();
+    return network.call(node, service, request, ANSWER_MILLIS);
+  }
+
+  /** Fills the files of an offer, and ends the loan. */
+  void download(Arrival into) throws IOException {
+    try {
+      into.fill(new Window(into)::take);
+    } finally {
+      network.tell(node, service, new Encoder().number(RETURN).fixed(into.offer.loan()).toBytes());
     }
-    return files;
+  }
+
+  /** The chunks that have been asked for, and not yet taken. */
+  private final class Window {
+    private final Arrival wanted;
+    private final Deque<Asked> underWay = new ArrayDeque<>();
+    private int file;
+    private long offset;
+
+    Window(Arrival wanted) {
+      this.wanted = wanted;
+    }
+
+    byte[] take() {
+      while (underWay.size() < CHUNKS_UNDER_WAY && file < wanted.files.size()) {
+        if (offset < wanted.length(file)) {
+          Chunk chunk = new Chunk(wanted.offer.loan(), file, offset);
+          underWay.add(new Asked(chunk, System.nanoTime(), call(chunk.request())));
+          offset += CHUNK_BYTES;
+        } else {
+          file++;
+          offset = 0;
+        }
+      }
+      Asked first = underWay.remove();
+      byte[] bytes = insist(first.chunk.request(), first.nanos, first.reply);
+      if (bytes.length
+          != Math.min(CHUNK_BYTES, wanted.length(first.chunk.file) - first.chunk.offset)) {
+        throw new HindsightException(ErrorCode.NOT_READY, "a file arrived in part");
+      }
+      return bytes;
+    }
   }
 }

@@ -60,12 +60,15 @@ final class ReplicaClient {
           byte[] request =
               ExtractService.request(ThreadLocalRandom.current().nextLong(), catalog, shard, scope);
           byte[] reply = Fiber.await(network.call(node, Service.EXTRACT, request, ANSWER_MILLIS));
+          LentFiles lent = new LentFiles(network, node, Service.EXTRACT, checkCancelled);
           while (reply.length == 0) {
-            reply = LentFiles.insist(network, node, Service.EXTRACT, request, checkCancelled);
+            reply = lent.insist(request);
           }
           Loans.Offer offer = Loans.Offer.decode(reply);
           checkSize.accept(offer.files().stream().mapToLong(Loans.Item::length).sum());
-          return LentFiles.download(network, node, Service.EXTRACT, offer, folder, checkCancelled);
+          Arrival arrival = new Arrival(offer, folder);
+          lent.download(arrival);
+          return arrival.files;
         });
   }
 

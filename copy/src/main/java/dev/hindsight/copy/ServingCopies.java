@@ -20,7 +20,6 @@ import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +80,8 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private final ScopeAssigner placement;
   private final Path folder;
   private final ReplicaClient replicas;
-  private final PeerCopies peers;
+  private final Network network;
+  private final Lending lending = new Lending();
   private final LoadNotices notices;
   private final Sizes sizes = new Sizes();
   private final ExecutorService threads = BlockingWork.threads("copy");
@@ -117,7 +117,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     this.placement = placement;
     this.folder = folder;
     replicas = new ReplicaClient(network);
-    peers = new PeerCopies(network);
+    this.network = network;
     notices = new LoadNotices(network, gateways, settings);
   }
 
@@ -266,7 +266,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   }
 
   private void tidy() {
-    peers.expire();
+    lending.expire();
     all().forEach(kept -> kept.copy.loads.expire());
     Kept serving = current;
     if (serving == null) {
@@ -314,6 +314,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
               : requireNonNullElse(serving.copy.wear(), share.reason());
       Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
       long expectedBytes = sizes.bytes(catalog, share.scope());
+      PeerCopies peers = new PeerCopies(network, lending, kept.copy);
       threads.execute(
           () -> build(kept, () -> kept.base.build(peers, share.holders(), expectedBytes), why));
     }
@@ -336,7 +337,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private void build(Kept kept, Founding base, String why) {
     long start = System.nanoTime();
     try {
-      Files.createDirectories(kept.copy.folder);
+      Folders.create(kept.copy.folder);
       base.lay();
       Fiber.await(kept.catchUp.start());
       Fiber.sleepNanos(current == null ? 0 : HANDOVER_NANOS);
@@ -346,9 +347,11 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
           "No serving copy was built: {}",
           kept.copy.hasEnded() ? kept.copy.wear() : failure.toString());
       lastBuildFailed = !kept.copy.hasEnded();
+      lending.end();
       retire(kept);
       return;
     }
+    lending.end();
     Kept replaced;
     synchronized (this) {
       replaced = current;
@@ -365,6 +368,7 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     if (replaced != null) {
       retire(replaced);
     }
+    save();
   }
 
   /** Its memory is freed once the queries that are reading it have ended. */
@@ -411,8 +415,10 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   private CompletableFuture<byte[]> handle(byte[] request) {
     Decoder in = new Decoder(request);
     return switch (in.natural()) {
-      case LentFiles.READ -> BlockingWork.call(threads, () -> peers.read(in));
-      case PeerCopies.BORROW -> BlockingWork.call(threads, () -> lend(CopyScope.decode(in)));
+      case LentFiles.READ ->
+          BlockingWork.call(threads, () -> lending.read(LentFiles.Chunk.decode(in)));
+      case LentFiles.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
+      case Lending.BORROW -> BlockingWork.call(threads, () -> lend(CopyScope.decode(in)));
       case LoadNotices.EXPECT ->
           expect(ShardBatch.decode(in.bytes()))
               .handle((_, _) -> new byte[0])
@@ -424,19 +430,23 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
   private byte[] lend(CopyScope scope) throws IOException {
     asked = true;
+    byte[] passed = lending.passOn(scope);
+    if (passed != null) {
+      return passed;
+    }
     Kept building = next;
     if (building != null && building.copy.scope.equals(scope) && !lastBuildFailed) {
-      return PeerCopies.Answer.LATER.encode().toBytes();
+      return Lending.Answer.LATER.encode().toBytes();
     }
     Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = current;
     if (serving != null && serving.copy.scope.equals(scope) && serving.copy.wear() == null) {
-      return peers.lend(serving.copy);
+      return lending.lend(serving.copy);
     }
     // The borrower may have heard of a new placement before this gateway's next review.
     ScopeAssigner.Assignment share = placement.assign(catalog, sizes);
     boolean coming = !lastBuildFailed && (!wanted || share.scope().equals(scope));
-    return (coming ? PeerCopies.Answer.LATER : PeerCopies.Answer.NO).encode().toBytes();
+    return (coming ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
   }
 
   /** Fetches and prepares a load's files, so that its commit can be applied at once. */

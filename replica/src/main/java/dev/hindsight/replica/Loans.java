@@ -89,11 +89,24 @@ public final class Loans implements AutoCloseable {
   }
 
   public byte[] read(long id, int file, long offset, int mostBytes) throws IOException {
+    return SegmentFile.readChunk(lent(id).files().get(file), offset, mostBytes);
+  }
+
+  /** Renews a loan, and gives what it is of. */
+  public Checkpoint lent(long id) {
     Loan loan = loans.computeIfPresent(id, (_, old) -> Loan.fresh(old.checkpoint()));
     if (loan == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "that checkpoint is no longer pinned");
     }
-    return SegmentFile.readChunk(loan.checkpoint().files().get(file), offset, mostBytes);
+    return loan.checkpoint();
+  }
+
+  /** Ends a loan before its time. */
+  public void end(long id) {
+    Loan loan = loans.remove(id);
+    if (loan != null) {
+      loan.checkpoint().close();
+    }
   }
 
   /** Ends the loans that have gone unused, and says whether any is left. */

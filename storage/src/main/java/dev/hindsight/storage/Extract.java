@@ -100,7 +100,7 @@ public record Extract(Predicate<Term> predicates, LongPredicate subjects, Runnab
     } else if (mayWait) {
       LargeMerges.inTurn(work, checkCancelled);
     } else {
-      LargeMerges.atOnce(work);
+      LargeMerges.extractAtOnce(work);
     }
     return written.stream().findFirst();
   }

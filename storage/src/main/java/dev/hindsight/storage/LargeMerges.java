@@ -21,6 +21,9 @@ final class LargeMerges {
 
   static final Semaphore TURNS = new Semaphore(AT_ONCE, true);
 
+  /** Queries wait for extracts, so these do not stand in line behind the merges of a load. */
+  private static final Semaphore EXTRACT_TURNS = new Semaphore(AT_ONCE);
+
   /** A smaller load's tables are no danger, and it may be an update that a client waits for. */
   private static final long LEAST_HELD_LOAD_BYTES = 1 << 20;
 
@@ -74,22 +77,24 @@ final class LargeMerges {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("a merge was interrupted", cause);
     }
-    holdingTurn(merge);
+    holding(TURNS, merge);
   }
 
-  /** Merges if a turn is free and nobody waits for it. Otherwise it fails as {@code OVERLOADED}. */
-  static void atOnce(Maintenance.Work merge) throws IOException {
-    if (TURNS.hasQueuedThreads() || !TURNS.tryAcquire()) {
-      throw new HindsightException(ErrorCode.OVERLOADED, "that node is busy with a large merge");
+  /**
+   * Writes an extract if few others are being written. Otherwise it fails as {@code OVERLOADED}.
+   */
+  static void extractAtOnce(Maintenance.Work extract) throws IOException {
+    if (!EXTRACT_TURNS.tryAcquire()) {
+      throw new HindsightException(ErrorCode.OVERLOADED, "that node is busy with a large extract");
     }
-    holdingTurn(merge);
+    holding(EXTRACT_TURNS, extract);
   }
 
-  private static void holdingTurn(Maintenance.Work merge) throws IOException {
+  private static void holding(Semaphore turns, Maintenance.Work merge) throws IOException {
     try {
       merge.run();
     } finally {
-      TURNS.release();
+      turns.release();
     }
   }
 }
