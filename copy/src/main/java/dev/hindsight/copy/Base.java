@@ -59,11 +59,8 @@ final class Base {
   interface Room {
     long limitBytes();
 
-    /** Hears how large a scope's part of a store turned out. */
-    void measured(Catalog catalog, CopyScope scope, int store, long bytes);
-
-    /** Hears what became of extracts. */
-    void merged(long extractBytes, long mergedBytes);
+    /** Hears how large the parts of a copy turn out. */
+    Sizes sizes();
 
     /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
     void makeFor(Copy copy, long bytes);
@@ -145,6 +142,7 @@ final class Base {
               .toList();
       List<Path> files = answered.stream().flatMap(store -> store.files.stream()).toList();
       long extractBytes = bytesOf(files);
+      copy.checkOpen();
       LOG.info(
           "Extracts of {} MiB came in {} ms",
           extractBytes >> 20,
@@ -157,7 +155,7 @@ final class Base {
               : new Extract(_ -> true, _ -> true, copy::checkOpen)
                   .combine(files, folder).stream().toList();
       if (copy.bytes() == 0) {
-        room.merged(extractBytes, bytesOf(merged));
+        room.sizes().merged(extractBytes, bytesOf(merged));
       }
       if (copy.bytes() + bytesOf(merged) > room.limitBytes()) {
         copy.end("it does not fit");
@@ -197,12 +195,13 @@ final class Base {
     AtomicLong offers = new AtomicLong();
     LongConsumer checkSize =
         bytes -> {
-          room.measured(
-              catalog,
-              copy.scope,
-              store,
-              own.addAndGet(bytes) * shards.size() / offers.incrementAndGet());
-          if (Sizes.leastMerged(total.addAndGet(bytes)) > room.limitBytes()) {
+          room.sizes()
+              .measured(
+                  catalog,
+                  copy.scope,
+                  store,
+                  own.addAndGet(bytes) * shards.size() / offers.incrementAndGet());
+          if (!room.sizes().mayFit(total.addAndGet(bytes), room.limitBytes())) {
             copy.end("it does not fit");
           }
         };

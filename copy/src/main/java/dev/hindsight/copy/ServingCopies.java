@@ -392,13 +392,8 @@ public final class ServingCopies implements ServingCopy, CommitListener, AutoClo
     }
 
     @Override
-    public void measured(Catalog catalog, CopyScope scope, int store, long bytes) {
-      sizes.measured(catalog, scope, store, bytes);
-    }
-
-    @Override
-    public void merged(long extractBytes, long mergedBytes) {
-      sizes.merged(extractBytes, mergedBytes);
+    public Sizes sizes() {
+      return sizes;
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class Sizes {
 
   private static final double MOST_STRETCH_OF_GROWTH = 4;
 
+  private static final double GOOD_MERGING = 0.86;
   private static final double BEST_MERGING = 0.8;
 
   /** The estimated and the real bytes of some of a store. */
@@ -61,7 +62,7 @@ public final class Sizes {
 
   private double merging = USUAL_MERGING;
   private CopyScope measuredScope = CopyScope.NOTHING;
-  private boolean merged;
+  private boolean conclusive;
 
   /** For one predicate of one store, before any has been measured. */
   public static double estimate(Catalog catalog, int store, Term predicate) {
@@ -91,9 +92,15 @@ public final class Sizes {
     return measuredScope;
   }
 
-  /** Whether that build came as far as its merge, so that its size is certain. */
-  public synchronized boolean wasMerged() {
-    return merged;
+  /** Whether that build was merged, or had so much that it is unlikely to fit. */
+  public synchronized boolean isConclusive() {
+    return conclusive;
+  }
+
+  /** Hears how much has been extracted so far, and says whether that can still fit. */
+  synchronized boolean mayFit(long extractBytes, long limitBytes) {
+    conclusive |= GOOD_MERGING * extractBytes > limitBytes;
+    return BEST_MERGING * extractBytes <= limitBytes;
   }
 
   /** What that build measured, by the id of each store. */
@@ -107,13 +114,8 @@ public final class Sizes {
     return new Measure(extracts.estimated, merging * extracts.real);
   }
 
-  /** The least that extracts of so many bytes can merge into. */
-  static long leastMerged(long extractBytes) {
-    return (long) (BEST_MERGING * extractBytes);
-  }
-
   synchronized void merged(long extractBytes, long mergedBytes) {
-    merged = true;
+    conclusive = true;
     if (extractBytes >= LEAST_TELLING_BYTES) {
       merging = Math.max(BEST_MERGING, (double) mergedBytes / extractBytes);
     }
@@ -124,7 +126,7 @@ public final class Sizes {
     if (!scope.equals(measuredScope)) {
       measuredScope = scope;
       lastBuild.clear();
-      merged = false;
+      conclusive = false;
     }
     lastBuild.put(store, new Measure(estimate(catalog, scope, store), (double) bytes));
   }

@@ -119,6 +119,56 @@ final class Dictionary {
     file.copy(text + start, term, shared, own);
   }
 
+  Reader reader() {
+    return new Reader();
+  }
+
+  /** Reads terms that lie near each other, with one copy from the file for each block. */
+  final class Reader {
+    /** A block with wider offsets has very long terms, and is left in the file. */
+    private static final int MOST_STRIDE = 3;
+
+    private final byte[] header = new byte[BLOCK * MOST_STRIDE];
+    private final Slice texts = new Slice();
+    private int number = -1;
+    private int stride;
+
+    void read(int ordinal, Slice into) {
+      if ((ordinal - 1) / BLOCK != number) {
+        enter((ordinal - 1) / BLOCK);
+      }
+      if (stride > MOST_STRIDE) {
+        Dictionary.this.read(ordinal, into);
+        return;
+      }
+      int index = (ordinal - 1) & (BLOCK - 1);
+      int shared = Byte.toUnsignedInt(header[index * stride]);
+      int start = index == 0 ? 0 : end(index - 1);
+      int own = end(index) - start;
+      byte[] term = into.reserve(shared + own);
+      System.arraycopy(texts.array(), 0, term, 0, shared);
+      System.arraycopy(texts.array(), start, term, shared, own);
+    }
+
+    private void enter(int next) {
+      number = next;
+      long block = blocks.getLong(number);
+      stride = 1 + (byte) file.getLong(block);
+      if (stride <= MOST_STRIDE) {
+        file.copy(block + 1, header, 0, BLOCK * stride);
+        int length = end(Math.min(BLOCK, size - number * BLOCK) - 1);
+        file.copy(block + 1 + (long) BLOCK * stride, texts.reserve(length), 0, length);
+      }
+    }
+
+    private int end(int index) {
+      int low = Byte.toUnsignedInt(header[index * stride + 1]);
+      return stride < MOST_STRIDE
+          ? low
+          : low | Byte.toUnsignedInt(header[index * stride + 2]) << Byte.SIZE;
+    }
+  }
+
   /** Takes a known number of terms, in order. */
   static final class Writer {
     /** So many slots are read together, so that their cache misses overlap. */

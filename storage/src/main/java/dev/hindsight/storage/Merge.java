@@ -95,7 +95,10 @@ final class Merge implements SegmentWriter.Content {
             .toArray();
     inputs.forEach(input -> input.placeGraphs(allGraphs));
     usedTerms = new long[unionSize / Long.SIZE + 1];
-    int[] graphRows = markUsedTerms(allGraphs.length);
+    int[] graphRows =
+        inputs.stream().allMatch(MergeInput::losesNothing)
+            ? useAllTerms(allGraphs)
+            : markUsedTerms(allGraphs.length);
     BitSet cleared = neededClears();
     int[] kept =
         IntStream.range(0, allGraphs.length)
@@ -145,6 +148,22 @@ final class Merge implements SegmentWriter.Content {
     usedTerms[term >>> 6] |= 1L << term;
   }
 
+  /** Also gives the most rows that each graph can have. */
+  private int[] useAllTerms(int[] allGraphs) {
+    Arrays.fill(usedTerms, -1);
+    usedTerms[usedTerms.length - 1] >>>= ~unionSize;
+    usedTerms[0] &= ~1L;
+    int[] graphRows = new int[allGraphs.length];
+    for (MergeInput input : inputs) {
+      SegmentGraphs own = input.segment.graphs;
+      for (int number = 0; number < own.size(); number++) {
+        int place = Arrays.binarySearch(allGraphs, input.united.get(own.ordinals[number]));
+        graphRows[place] = Math.addExact(graphRows[place], own.rows[number]);
+      }
+    }
+    return graphRows;
+  }
+
   /** Also counts the rows of each graph. */
   private int[] markUsedTerms(int graphCount) throws IOException {
     int[] graphRows = new int[graphCount];
@@ -185,6 +204,8 @@ final class Merge implements SegmentWriter.Content {
   @Override
   public void writeTerms(Dictionary.Writer terms) throws IOException {
     Slice term = new Slice();
+    List<Dictionary.Reader> readers =
+        inputs.stream().map(input -> input.segment.dictionary.reader()).toList();
     int[] ordinals = new int[inputs.size()];
     for (int united = 1; united <= unionSize; united++, step(1)) {
       if ((usedTerms[united >>> 6] >>> united & 1) != 0) {
@@ -194,7 +215,7 @@ final class Merge implements SegmentWriter.Content {
           ordinal++;
         }
         ordinals[input.level] = ordinal;
-        input.segment.read(ordinal, term);
+        readers.get(input.level).read(ordinal, term);
         terms.add(term, term.hash());
       }
     }
@@ -205,6 +226,9 @@ final class Merge implements SegmentWriter.Content {
     int[] keys = new int[RowRun.BATCH];
     int[] values = new int[RowRun.BATCH];
     int[] tags = new int[RowRun.BATCH];
+    if (!backward) {
+      Arrays.fill(graphs.rows, 0);
+    }
     forEachBatch(
         backward,
         (predicate, batch) -> {
@@ -219,6 +243,9 @@ final class Merge implements SegmentWriter.Content {
           int ordinal = ordinal(predicate);
           for (int i = 0; i < count; i++) {
             rows.add(ordinal, keys[i], values[i], tags[i]);
+          }
+          for (int i = 0; !backward && i < count; i++) {
+            graphs.rows[tags[i] >>> 1]++;
           }
         });
   }

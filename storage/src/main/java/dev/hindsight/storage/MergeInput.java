@@ -127,6 +127,11 @@ final class MergeInput extends RowRun {
     }
   }
 
+  /** Whether each of its terms will be used by some row, of its own or of a newer input. */
+  boolean losesNothing() {
+    return keepsAll && terms == null && !segment.hasClears();
+  }
+
   /** Starts before its first predicate. */
   void rewind(boolean backward) {
     this.backward = backward;

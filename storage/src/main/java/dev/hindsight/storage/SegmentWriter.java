@@ -7,7 +7,10 @@ import java.nio.file.Path;
 
 /** Streams sorted content into a {@link Segment} file. */
 final class SegmentWriter {
-  /** What must be known of a segment before it is written. */
+  /**
+   * What must be known of a segment before it is written. Until the forward rows are, the graphs'
+   * counts of rows may be too high.
+   */
   record Outline(int termCount, SegmentGraphs graphs, boolean hasDeletions) {}
 
   /** What goes into a segment, in the segment's own ordinals. */

@@ -5,45 +5,62 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the dictionaries of several segments in order. Equal terms come oldest segment first. */
+/**
+ * Walks the dictionaries of several segments in order. Equal terms come oldest segment first.
+ *
+ * <p>It is a tournament with offset-value codes. A term's code says where, and with which byte, it
+ * first differs from the term that last beat it. Two terms that meet were last beaten by the same
+ * one, so their codes mostly decide the match, and long shared prefixes are not compared again.
+ */
 final class TermUnion {
+  private static final long EQUAL = 0;
+  private static final long ENDED = Long.MAX_VALUE;
+
   private static final class Source {
-    final Segment segment;
-    final int index;
+    final Dictionary.Reader terms;
+    final int termCount;
     final @Nullable BitSet wanted;
-    final Slice term = new Slice();
+    Slice term = new Slice();
+    Slice earlier = new Slice();
     int ordinal;
 
-    Source(Segment segment, int index, @Nullable BitSet wanted) {
+    Source(Segment segment, @Nullable BitSet wanted) {
       this.wanted = wanted;
-      this.segment = segment;
-      this.index = index;
+      terms = segment.dictionary.reader();
+      termCount = segment.termCount();
     }
 
-    boolean advance() {
+    /** Moves on, and gives the code of the next term against the one before. */
+    long advance() {
       ordinal = wanted == null ? ordinal + 1 : wanted.nextSetBit(ordinal + 1);
-      if (ordinal < 0 || ordinal > segment.termCount()) {
-        return false;
+      if (ordinal < 0 || ordinal > termCount) {
+        return ENDED;
       }
-      segment.read(ordinal, term);
-      return true;
+      Slice next = earlier;
+      earlier = term;
+      term = next;
+      terms.read(ordinal, term);
+      return code(term, mismatch(term, earlier, 0));
     }
   }
 
-  final Slice term = new Slice();
+  Slice term = new Slice();
 
   /** The place in the list of the segment that the term comes from. */
-  int segment;
+  int segment = -1;
 
   int ordinal;
 
   /** Whether the term differs from the one before. */
   boolean isNew;
 
-  private final Interleaving<Source> sources;
+  private final Source[] sources;
+  private final long[] codes;
+
+  /** Who lost each match. Match m is between the winners at 2m and 2m + 1; sources come last. */
+  private final int[] losers;
 
   TermUnion(List<Segment> segments) {
     this(segments, _ -> null);
@@ -51,34 +68,77 @@ final class TermUnion {
 
   /** Walks only the ordinals that are given for a segment's place, or all where that is null. */
   TermUnion(List<Segment> segments, IntFunction<@Nullable BitSet> wanted) {
-    sources =
-        new Interleaving<>(
-            IntStream.range(0, segments.size())
-                .mapToObj(i -> new Source(segments.get(i), i, wanted.apply(i)))
-                .toList(),
-            (left, right) -> {
-              int order = compare(left.term, right.term);
-              return order != 0 ? order : left.index - right.index;
-            },
-            Source::advance);
+    sources = new Source[segments.size()];
+    Arrays.setAll(sources, place -> new Source(segments.get(place), wanted.apply(place)));
+    codes = Arrays.stream(sources).mapToLong(Source::advance).toArray();
+    losers = new int[sources.length];
   }
 
+  /** Not again once it has said false. */
   boolean advance() {
-    Source source = sources.next();
-    if (source == null) {
+    if (sources.length == 0) {
       return false;
     }
-    segment = source.index;
-    ordinal = source.ordinal;
-    isNew = compare(term, source.term) != 0;
-    if (isNew) {
-      int length = source.term.length();
-      System.arraycopy(source.term.array(), 0, term.reserve(length), 0, length);
-    }
-    return true;
+    segment = segment < 0 ? playAll(1) : replay(segment);
+    term = sources[segment].term;
+    ordinal = sources[segment].ordinal;
+    isNew = codes[segment] != EQUAL;
+    return codes[segment] != ENDED;
   }
 
-  private static int compare(Slice left, Slice right) {
-    return Arrays.compareUnsigned(left.array(), 0, left.length(), right.array(), 0, right.length());
+  private int playAll(int match) {
+    if (match >= losers.length) {
+      return match - losers.length;
+    }
+    losers[match] = playAll(2 * match);
+    return play(match, playAll(2 * match + 1));
+  }
+
+  private int replay(int moved) {
+    codes[moved] = sources[moved].advance();
+    int winner = moved;
+    for (int match = (moved + losers.length) / 2; match > 0; match /= 2) {
+      winner = play(match, winner);
+    }
+    return winner;
+  }
+
+  private int play(int match, int challenger) {
+    int holder = losers[match];
+    long lead = codes[holder] - codes[challenger];
+    boolean holderWins = lead == 0 ? breakTie(holder, challenger) : lead < 0;
+    losers[match] = holderWins ? challenger : holder;
+    return holderWins ? holder : challenger;
+  }
+
+  /** Whether the first wins. The loser gets its code against the winner. */
+  private boolean breakTie(int one, int other) {
+    long tied = codes[one];
+    if (tied == EQUAL || tied == ENDED) {
+      return one < other;
+    }
+    Slice first = sources[one].term;
+    Slice second = sources[other].term;
+    int at = mismatch(first, second, Integer.MAX_VALUE - (int) (tied >>> Byte.SIZE));
+    boolean wins = at < 0 ? one < other : byteAt(first, at) < byteAt(second, at);
+    codes[wins ? other : one] = code(wins ? second : first, at);
+    return wins;
+  }
+
+  /** -1 past the end. */
+  private static int byteAt(Slice term, int at) {
+    return at < term.length() ? Byte.toUnsignedInt(term.array()[at]) : -1;
+  }
+
+  private static long code(Slice term, int mismatch) {
+    return mismatch < 0
+        ? EQUAL
+        : (long) (Integer.MAX_VALUE - mismatch) << Byte.SIZE | byteAt(term, mismatch);
+  }
+
+  /** Where two terms that agree before some place first differ, or -1. */
+  private static int mismatch(Slice one, Slice other, int from) {
+    int at = Arrays.mismatch(one.array(), from, one.length(), other.array(), from, other.length());
+    return at < 0 ? at : from + at;
   }
 }

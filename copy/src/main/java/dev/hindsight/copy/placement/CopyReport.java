@@ -16,7 +16,7 @@ import java.util.List;
  * @param bytes what that takes
  * @param measured the print of the scope that it last built from extracts
  * @param measures what that build measured, by store
- * @param merged whether it came as far as its merge
+ * @param conclusive whether that tells the size of the copy
  * @param answers how many came from where, by the ordinal of {@code Served}
  */
 public record CopyReport(
@@ -28,7 +28,7 @@ public record CopyReport(
     boolean building,
     long measured,
     List<Sizes.Measure> measures,
-    boolean merged,
+    boolean conclusive,
     List<Long> answers,
     String reason) {
 
@@ -47,7 +47,7 @@ public record CopyReport(
         .bool(building)
         .fixed(measured)
         .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
-        .bool(merged)
+        .bool(conclusive)
         .list(answers, Encoder::number)
         .string(reason);
   }

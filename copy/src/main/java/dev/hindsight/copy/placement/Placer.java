@@ -25,8 +25,8 @@ final class Placer {
   /** A group past this share of the limit is packed anew before its holders have to drop it. */
   private static final double OUTGROWN = 0.99;
 
-  /** Until it has been merged, a group's size is a guess, and a build is worth finishing. */
-  private static final double SURELY_OUTGROWN = 1.08;
+  /** A build that has measured only some stores says little, and is worth going on with. */
+  private static final double SURELY_OUTGROWN = 1.3;
 
   /** What a change must save for ending every copy: at least, for each GiB, and during builds. */
   private static final double REBUILD_SAVING = 0.08;
@@ -202,7 +202,7 @@ final class Placer {
     boolean certain =
         held.isPresent()
             || reports.values().stream()
-                .anyMatch(each -> each.measured() == print && each.merged());
+                .anyMatch(each -> each.measured() == print && each.conclusive());
     return held.orElseGet(() -> calibration.bytes(scope, catalog))
         <= (certain ? OUTGROWN : SURELY_OUTGROWN) * limit;
   }

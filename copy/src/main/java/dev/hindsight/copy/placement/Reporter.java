@@ -114,7 +114,7 @@ public final class Reporter {
         status.building() != null,
         CopyReport.print(sizes.measuredScope()),
         sizes.measures(),
-        sizes.wasMerged(),
+        sizes.isConclusive(),
         answers.get(),
         status.reason());
   }
