@@ -1,6 +1,7 @@
 package dev.hindsight.gateway;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
@@ -10,6 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.RunningCalls;
@@ -121,7 +123,7 @@ public final class Gateway implements AutoCloseable {
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     ResultCache results = new ResultCache(learner);
-    keepCurrent(engine.keyFilters(), results, ledger);
+    keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
     Backend backend =
         new Backend(
             ledger,
@@ -214,13 +216,17 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(settings, network, ledger, planners, gateways, fleet);
   }
 
-  private static void keepCurrent(KeyFilters filters, ResultCache results, LedgerClient ledger) {
+  private static void keepCurrent(
+      KeyFilters filters, ResultCache results, WriteGate writes, LedgerClient ledger) {
     ledger.listen(
         new CommitListener() {
           @Override
           public void changed(dev.hindsight.catalog.Change change, Catalog after) {
             filters.changed(change, after);
             results.changed(change, after);
+            if (change instanceof CommitRecord record) {
+              writes.heard(record, System.nanoTime());
+            }
           }
 
           @Override

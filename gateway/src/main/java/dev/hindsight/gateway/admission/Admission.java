@@ -40,8 +40,7 @@ public final class Admission {
   private record StoreOnLoop(String store, EventExecutor loop) {}
 
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
-  private final Seniority seniority = new Seniority();
-  private final CommitDelay commitDelay = new CommitDelay();
+  private final WriteGate writes = new WriteGate(System.nanoTime());
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
@@ -73,9 +72,13 @@ public final class Admission {
     return requireNonNull(lanes.get(loop)).get(kind.ordinal());
   }
 
-  /** Whether an event loop is refusing requests. */
-  public boolean isShedding(EventExecutor loop) {
-    return lane(Kind.LIGHT, loop).isShedding();
+  /** Whether any event loop has lately had to refuse requests. */
+  public boolean isStrained() {
+    return lanes.values().stream()
+        .anyMatch(
+            own ->
+                own.get(Kind.LIGHT.ordinal()).hasShedLately()
+                    || own.get(Kind.WRITE.ordinal()).hasShedLately());
   }
 
   /** Where updates that have conflicted over the same key take turns. */
@@ -83,12 +86,8 @@ public final class Admission {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
   }
 
-  public CommitDelay commitDelay() {
-    return commitDelay;
-  }
-
-  public Seniority seniority() {
-    return seniority;
+  public WriteGate writes() {
+    return writes;
   }
 
   /** Where light queries go that need an overloaded store, so that they hold up no others. */

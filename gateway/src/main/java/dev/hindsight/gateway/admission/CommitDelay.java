@@ -2,43 +2,53 @@ package dev.hindsight.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
 
-/**
- * Refuses a conditional update that would have no time to try again. It learns that it has lost
- * only at the end of a commit, which on an overloaded cluster is too late for a refusal. So it is
- * judged as it arrives, by how long the commits of others are taking.
- */
+/** How long a gateway's commits are taking. */
 public final class CommitDelay {
+  /** Until one has been timed. A new cluster's first commits are its slowest. */
+  static final long UNKNOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int TIMED = 5;
+
   private final LinkedHashMap<Object, Long> startNanos = new LinkedHashMap<>();
-  private long lastTookNanos = Long.MAX_VALUE;
+  private final ArrayDeque<Long> tookNanos = new ArrayDeque<>();
   private long lastEndNanos;
 
-  public synchronized void began(Object update, long now) {
-    startNanos.put(update, now);
+  public synchronized void began(Object write, long now) {
+    startNanos.put(write, now);
   }
 
-  public synchronized void ended(Object update, long now) {
-    lastTookNanos = now - requireNonNull(startNanos.remove(update));
+  public synchronized void ended(Object write, long now) {
+    forgetOld(now);
+    if (tookNanos.size() == TIMED) {
+      tookNanos.remove();
+    }
+    tookNanos.add(now - requireNonNull(startNanos.remove(write)));
     lastEndNanos = now;
   }
 
   /**
-   * Asked before an update reads, while the gateway sheds load. A stuck commit refuses nobody while
-   * others end quickly, since it may only be waiting for one store.
-   *
-   * @throws HindsightException {@code OVERLOADED} if commits take too much of its timeout
+   * The median of the last few, or longer if none has ended for longer. So one that is stuck counts
+   * for nothing while others end, since it may only be waiting for one store.
    */
-  public synchronized void check(long arrivalNanos, long timeoutNanos, long now) {
-    long patienceNanos = (long) (Admission.WAIT_SHARE * (double) timeoutNanos);
-    boolean oneIsLate =
-        !startNanos.isEmpty() && now - startNanos.firstEntry().getValue() > patienceNanos;
-    boolean oneWasQuick = lastTookNanos <= patienceNanos && now - lastEndNanos <= patienceNanos;
-    if (oneIsLate && !oneWasQuick && now - arrivalNanos <= Lane.MOST_WAIT_NANOS) {
-      throw new HindsightException(
-          ErrorCode.OVERLOADED, "commits are too slow to try an update again within its timeout");
+  synchronized long nanos(long now) {
+    forgetOld(now);
+    long usual =
+        tookNanos.stream().sorted().skip(tookNanos.size() / 2).findFirst().orElse(UNKNOWN_NANOS);
+    if (startNanos.isEmpty()) {
+      return usual;
+    }
+    long eldest = now - startNanos.firstEntry().getValue();
+    return Math.max(usual, tookNanos.isEmpty() ? eldest : Math.min(eldest, now - lastEndNanos));
+  }
+
+  private void forgetOld(long now) {
+    if (now - lastEndNanos > REMEMBERED_NANOS) {
+      tookNanos.clear();
     }
   }
 }

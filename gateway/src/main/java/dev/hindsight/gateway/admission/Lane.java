@@ -44,12 +44,14 @@ public final class Lane {
 
   /**
    * No request is refused once it is older than this, since that would be neither quick nor cheap.
+   * It counts from the request's arrival, over every lane, holder and replica that it meets.
    */
   public static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Outlasts a stall that is not yet overload, with time to catch up. */
   private static final long UNPROMISED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int LEAST_ROOM = 8;
@@ -93,6 +95,13 @@ public final class Lane {
   public record Size(int width, int slowWidth, int room, double waitShare) {
     boolean sheds() {
       return slowWidth > 0;
+    }
+  }
+
+  /** A lane makes one only in time, however late it is caught. */
+  public static final class Refusal extends HindsightException {
+    private Refusal(String what) {
+      super(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
     }
   }
 
@@ -180,24 +189,26 @@ public final class Lane {
   private int waiting;
   private long queuedSinceNanos;
   private long sheddingUntilNanos;
+  private volatile long shedNanos;
   private boolean expiring;
 
   public Lane(String what, Size size, Clock clock) {
     this.size = size;
     this.clock = clock;
     width = new Width(size.sheds() ? Width.LEAST : size.width(), size.width());
-    refusal = new HindsightException(ErrorCode.OVERLOADED, "too many " + what + " are waiting");
+    refusal = new Refusal(what);
     long now = clock.nanos();
     pace = new Pace(now);
     demand = new ArrivalRate(now);
     sheddingUntilNanos = now;
+    shedNanos = now - LATELY_NANOS;
     spacing = new RefusalSpacing(now);
   }
 
   /**
    * Takes a place.
    *
-   * @param ageNanos the time that the request has spent in other lanes
+   * @param ageNanos the time since the request arrived. One too old to refuse always gets a place.
    * @param leftNanos the time until the request's deadline
    * @throws HindsightException {@code OVERLOADED} if this client has no room to wait in
    */
@@ -215,8 +226,7 @@ public final class Lane {
       queuedSinceNanos = now;
     }
     double patienceNanos = size.waitShare() * (double) leftNanos;
-    ticket.promised =
-        ageNanos > MOST_WAIT_NANOS ? waiting < size.room() : canPromise(patienceNanos, now);
+    ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(patienceNanos, now);
     if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
       throw shed(now);
     }
@@ -244,6 +254,7 @@ public final class Lane {
 
   private HindsightException shed(long now) {
     sheddingUntilNanos = now + STANDING_NANOS;
+    shedNanos = now;
     return refusal;
   }
 
@@ -255,9 +266,8 @@ public final class Lane {
     return running.size() + slow;
   }
 
-  /** Whether it has just refused a request, or its queue stands. */
-  public synchronized boolean isShedding() {
-    return isShedding(clock.nanos());
+  boolean hasShedLately() {
+    return clock.nanos() - shedNanos < LATELY_NANOS;
   }
 
   /** How long to hold a refusal back: see {@link RefusalSpacing}. */
@@ -375,8 +385,10 @@ public final class Lane {
         queues.values().stream()
             .flatMap(ArrayDeque::stream)
             .filter(each -> !each.promised && now - each.arrivalNanos > mostWaitNanos)
+            .filter(each -> now - each.arrivalNanos <= MOST_WAIT_NANOS)
             .toList();
     stale.forEach(this::release);
+    shedNanos = stale.isEmpty() ? shedNanos : now;
     expiring = waiting > 0;
     if (expiring) {
       expireSoon();

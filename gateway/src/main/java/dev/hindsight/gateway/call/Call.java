@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -25,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,8 @@ public final class Call implements AutoCloseable {
   public static final int LONG_TEXT_CHARACTERS = 8 << 10;
 
   private static final int LISTED_CHARACTERS = 2000;
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
@@ -106,6 +110,12 @@ public final class Call implements AutoCloseable {
 
   /** Takes a place in a lane, starts the clock, lists the call as running, and waits its turn. */
   public void enter(Admission.Kind kind, String description, long usualTimeoutMillis) {
+    enter(kind, description, usualTimeoutMillis, () -> {});
+  }
+
+  /** The same, with something that may still refuse the call before it waits. */
+  public void enter(
+      Admission.Kind kind, String description, long usualTimeoutMillis, Runnable check) {
     long timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
     position.enter(
         kind,
@@ -114,6 +124,7 @@ public final class Call implements AutoCloseable {
           deadline = exchange.limitTo(timeoutMillis);
           text = description;
           backend.running().add(this);
+          check.run();
         });
   }
 
@@ -122,9 +133,49 @@ public final class Call implements AutoCloseable {
     position.screen();
   }
 
+  /** Refuses a write that might not finish in time, unless it is too late for that. */
+  public void checkWrite(Set<ReadSet.Entry> reads) {
+    Admission admission = backend.admission();
+    if (mayRefuse()) {
+      admission.writes().check(reads, admission.isStrained(), timeoutNanos(), System.nanoTime());
+    }
+  }
+
+  /** See {@link Lane#MOST_WAIT_NANOS}. */
+  public boolean mayRefuse() {
+    return position.mayRefuse();
+  }
+
+  /**
+   * Does the call's work. If something finds no room for it when it is too old to be refused, it
+   * keeps its place and begins again, until its deadline. Only an answer that has begun cannot.
+   */
+  public <T> T carryThrough(Supplier<T> work) {
+    for (long pauseNanos = FIRST_PAUSE_NANOS; ; pauseNanos *= 2) {
+      try {
+        return work.get();
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.OVERLOADED
+            || failure instanceof Lane.Refusal
+            || mayRefuse()
+            || exchange.response().isCommitted()) {
+          throw failure;
+        }
+      }
+      pauseNanos = Math.min(pauseNanos, LONGEST_PAUSE_NANOS);
+      Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(pauseNanos));
+      exchange.check();
+      catalog = null;
+    }
+  }
+
   /** See {@link LanePosition#moveTo}. */
   public boolean moveTo(Lane lane) {
     return position.moveTo(lane);
+  }
+
+  public long ageNanos() {
+    return position.ageNanos();
   }
 
   public long timeoutNanos() {
@@ -197,7 +248,7 @@ public final class Call implements AutoCloseable {
         parameters().chooses("copies", "on", "off") || transaction != null
             ? ServingCopy.NONE
             : backend.copy(),
-        position::awaitStore);
+        position);
   }
 
   /** The dataset that two parameters name, or null if neither is given. */

@@ -6,6 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Where one call stands in the gateway's lanes, from its arrival to its end. */
-final class LanePosition {
+final class LanePosition implements Congestion {
   private final Admission admission;
   private final Exchange exchange;
   private final Object client;
@@ -34,7 +35,7 @@ final class LanePosition {
     // A write queues with the queries first, so that a surge sheds the same share of both.
     boolean write = kind == Admission.Kind.WRITE;
     timeoutMillis = millis;
-    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), 0);
+    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), ageNanos());
     light = kind == Admission.Kind.LIGHT;
     placed.run();
     awaitTurn(ticket);
@@ -55,17 +56,17 @@ final class LanePosition {
 
   private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
     try {
-      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos());
+      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos);
     } catch (HindsightException refusal) {
       throw heldBack(refusal, lane);
     }
   }
 
-  /**
-   * Refuses a query now if it is sure to be refused, which spares a surge's requests from being
-   * decoded.
-   */
+  /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
   void screen() {
+    if (!mayRefuse()) {
+      return;
+    }
     Lane lane = lane(Admission.Kind.LIGHT);
     try {
       lane.screen(client);
@@ -76,7 +77,7 @@ final class LanePosition {
 
   private HindsightException heldBack(HindsightException refusal, Lane lane) {
     if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long holdNanos = lane.spaceRefusal();
+      long holdNanos = Math.min(lane.spaceRefusal(), Lane.MOST_WAIT_NANOS - ageNanos());
       if (holdNanos > 0) {
         Fiber.promptly(() -> Fiber.sleepNanos(holdNanos));
       }
@@ -92,12 +93,18 @@ final class LanePosition {
     return System.nanoTime() - exchange.arrivalNanos();
   }
 
+  @Override
+  public boolean mayRefuse() {
+    return ageNanos() <= Lane.MOST_WAIT_NANOS;
+  }
+
   /**
    * To a loop that is behind, every store seems late, and moving would only let more queries in.
    */
-  boolean awaitStore(String store) {
+  @Override
+  public boolean awaitTurn(String store) {
     return light
-        && ageNanos() < Lane.MOST_WAIT_NANOS
+        && mayRefuse()
         && !requireNonNull(ticket).isHeldUp()
         && moveTo(admission.congested(store, exchange.loop()));
   }

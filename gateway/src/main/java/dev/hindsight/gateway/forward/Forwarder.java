@@ -232,7 +232,7 @@ public final class Forwarder {
           case FAILED -> {}
         }
       }
-      if (refused && !own.maySpill()) {
+      if (refused && call.mayRefuse() && !own.maySpill()) {
         throw new HindsightException(
             ErrorCode.OVERLOADED, "the gateways that hold this query's data have too many waiting");
       }
@@ -257,7 +257,8 @@ public final class Forwarder {
     long leftMillis = Math.max(0, call.deadline().remainingMillis()) + 1;
     CompletableFuture<byte[]> reply =
         holder.send(
-            forward.encode(kind.about(id).number(leftMillis)).toBytes(), leftMillis + GRACE_MILLIS);
+            forward.encode(kind.about(id).number(leftMillis).number(call.ageNanos())).toBytes(),
+            leftMillis + GRACE_MILLIS);
     try {
       return new Decoder(call.exchange().await(reply));
     } catch (HindsightException failure) {

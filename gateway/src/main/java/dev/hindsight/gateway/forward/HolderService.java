@@ -58,7 +58,7 @@ public final class HolderService implements Network.Handler {
       }
       return CompletableFuture.completedFuture(new byte[0]);
     }
-    Run run = new Run(kind, Deadline.afterMillis(in.number()), Forward.decode(in));
+    Run run = new Run(kind, Deadline.afterMillis(in.number()), in.number(), Forward.decode(in));
     running.put(id, run.deadline);
     return Fiber.start(
         run.loop,
@@ -88,11 +88,13 @@ public final class HolderService implements Network.Handler {
   private final class Run {
     final EventExecutor loop = requireNonNull(Fiber.currentLoop());
     final Deadline deadline;
+    private final long arrivalNanos;
     private final Forward.Kind kind;
     private final Forward forward;
     private Lane.@Nullable Ticket ticket;
 
-    Run(Forward.Kind kind, Deadline deadline, Forward forward) {
+    Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
+      arrivalNanos = System.nanoTime() - ageNanos;
       this.kind = kind;
       this.deadline = deadline;
       this.forward = forward;
@@ -132,7 +134,10 @@ public final class HolderService implements Network.Handler {
     private void enter(Admission.Kind lane) {
       long leftNanos = TimeUnit.MILLISECONDS.toNanos(deadline.remainingMillis());
       Lane.Ticket place =
-          backend.admission().lane(lane, loop).enter(forward.client(), 0, leftNanos);
+          backend
+              .admission()
+              .lane(lane, loop)
+              .enter(forward.client(), System.nanoTime() - arrivalNanos, leftNanos);
       ticket = place;
       Fiber.promptly(() -> Fiber.await(place.admitted()));
       deadline.check();

@@ -213,6 +213,11 @@ public final class Exchange {
     return body;
   }
 
+  /** Whether all of the body is here. */
+  public boolean hasArrived() {
+    return body.hasArrived();
+  }
+
   /** The body as it comes, of any length. Reading it waits. */
   public InputStream stream() {
     if (!HttpUtil.isContentLengthSet(request) && !HttpUtil.isTransferEncodingChunked(request)) {

@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -191,9 +192,12 @@ final class GraphRoutes {
   }
 
   private void read(Call call) {
-    Exchange exchange = call.exchange();
-
     call.enter(Admission.Kind.LIGHT, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+    call.carryThrough(() -> answer(call)).finish();
+  }
+
+  private Answer answer(Call call) {
+    Exchange exchange = call.exchange();
     Term graph = graphOf(call);
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
@@ -211,7 +215,7 @@ final class GraphRoutes {
     if (admitted != null) {
       call.backend().runner().run(admitted, answer);
     }
-    answer.finish();
+    return answer;
   }
 
   private void delete(Call call) {
@@ -221,11 +225,13 @@ final class GraphRoutes {
     Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
     Term graph = requiredGraph(call);
     long version =
-        commits.unlessRepeated(
-            () -> {
-              requireExisting(call, graph);
-              return commits.commit(Write.of(List.of(graph), List.of(), List.of()));
-            });
+        call.carryThrough(
+            () ->
+                commits.unlessRepeated(
+                    () -> {
+                      requireExisting(call, graph);
+                      return commits.commit(Write.of(List.of(graph), List.of(), List.of()));
+                    }));
     exchange.response().json(200, Map.of("version", version));
   }
 
@@ -258,7 +264,11 @@ final class GraphRoutes {
   private static Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
-    call.enter(Admission.Kind.LOAD, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+    call.enter(
+        Admission.Kind.LOAD,
+        description(call),
+        UploadedFiles.USUAL_TIMEOUT_MILLIS,
+        () -> call.checkWrite(Set.of()));
     call.renewCatalog();
     return commits;
   }

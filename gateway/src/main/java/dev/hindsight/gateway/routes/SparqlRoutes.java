@@ -56,6 +56,9 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
           "the Content-Type must be %s, %s or %s"
               .formatted(QUERY_TYPE, UPDATE_TYPE, Exchange.FORM));
     }
+    if (!exchange.hasArrived()) {
+      call.screen();
+    }
     byte[] body = exchange.bytes();
     if (type.equals(Exchange.FORM)) {
       if (Arrays.mismatch(body, QUERY_FIELD) == QUERY_FIELD.length) {
@@ -99,7 +102,6 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
           "an update cannot have default-graph-uri or named-graph-uri; name its graph with GRAPH"
               + " or WITH, and its dataset with using-graph-uri and using-named-graph-uri");
     }
-    call.enter(Admission.Kind.WRITE, text, Call.USUAL_TIMEOUT_MILLIS);
     long version = Updates.run(call, text);
     exchange.response().json(200, Map.of("version", version));
   }
@@ -111,11 +113,11 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
     if (explaining) {
-      exchange.response().json(200, explain(call, text, parsed, dataset));
+      exchange.response().json(200, call.carryThrough(() -> explain(call, text, parsed, dataset)));
       return;
     }
     try {
-      Answer answer = answer(call, text, parsed, dataset);
+      Answer answer = call.carryThrough(() -> answer(call, text, parsed, dataset));
       answer.finish();
       call.backend().served().add(answer.served());
     } finally {

@@ -15,6 +15,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenSecrets;
+import dev.hindsight.gateway.admission.CommitDelay;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
@@ -189,7 +190,13 @@ public final class Commits {
                         .map(Quad::graph)));
     RequestEvents.note(write, call.exchange());
     rightOfWay.give(allowed);
-    return decide(() -> call.backend().writer().write(allowed));
+    CommitDelay delay = call.backend().admission().writes().delay();
+    delay.began(call, System.nanoTime());
+    try {
+      return decide(() -> call.backend().writer().write(allowed));
+    } finally {
+      delay.ended(call, System.nanoTime());
+    }
   }
 
   /** Commits a load in place of all that the store holds. */

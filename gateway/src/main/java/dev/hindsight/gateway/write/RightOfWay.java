@@ -137,7 +137,7 @@ final class RightOfWay implements AutoCloseable {
   private boolean isBetterOffTrying() {
     Claim other = current(call.catalog());
     return call.timeoutNanos() < LONGEST_NANOS
-        && (call.backend().admission().isShedding(call.exchange().loop())
+        && (call.backend().admission().isStrained()
             || (other != null
                 && other.owner != owner
                 && other.endNanos - System.nanoTime()

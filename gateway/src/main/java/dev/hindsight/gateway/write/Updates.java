@@ -4,8 +4,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
-import dev.hindsight.gateway.admission.CommitDelay;
-import dev.hindsight.gateway.admission.Seniority;
+import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.sparql.Queries;
@@ -13,13 +12,13 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
-import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.update.Update;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a SPARQL update as one serializable write. */
 public final class Updates {
@@ -31,26 +30,57 @@ public final class Updates {
 
   private static final long PATIENT_NANOS = 500_000_000;
 
-  /** What an update does, and whether that depends on a pattern's matches. */
-  private record Parsed(Consumer<UpdateRun> operations, boolean conditional) {}
+  /** What an update does, and what it is likely to read. */
+  private record Parsed(Consumer<UpdateRun> operations, Set<ReadSet.Entry> reads) {}
 
-  private Updates() {}
+  private final Call call;
+  private final String text;
+  private final WriteGate gate;
+  private @Nullable Parsed parsed;
 
-  /** Returns the version written. */
+  private Updates(Call call, String text) {
+    this.call = call;
+    this.text = text;
+    gate = call.backend().admission().writes();
+  }
+
+  /** Takes the call through its lanes, and returns the version written. */
   public static long run(Call call, String text) {
-    Commits commits = new Commits(call, () -> text + targetOf(call));
-    Parsed parsed = call.parse(text, () -> parse(text));
-    Admission admission = call.backend().admission();
-    if (parsed.conditional() && admission.isShedding(call.exchange().loop())) {
-      admission
-          .commitDelay()
-          .check(call.exchange().arrivalNanos(), call.timeoutNanos(), System.nanoTime());
-    }
-    try (RightOfWay _ = commits.rightOfWay()) {
-      return commits.unlessRepeated(() -> attempt(call, commits, parsed.operations()));
+    return new Updates(call, text).run();
+  }
+
+  private long run() {
+    try {
+      call.enter(Admission.Kind.WRITE, text, Call.USUAL_TIMEOUT_MILLIS, this::judgeEarly);
+      return call.carryThrough(
+          () -> {
+            Commits commits = new Commits(call, () -> text + targetOf(call));
+            Consumer<UpdateRun> operations = judged().operations();
+            try (RightOfWay _ = commits.rightOfWay()) {
+              return commits.unlessRepeated(() -> attempt(commits, operations));
+            }
+          });
     } finally {
-      admission.seniority().withdraw(call);
+      gate.withdraw(call);
     }
+  }
+
+  /** After a wait in the lanes it may be too late to refuse it. A long text is parsed in turn. */
+  private void judgeEarly() {
+    if (text.length() < Call.LONG_TEXT_CHARACTERS) {
+      judged();
+    }
+  }
+
+  private Parsed judged() {
+    if (parsed == null) {
+      parsed = call.parse(text, () -> parse(text));
+      if (!parsed.reads().isEmpty()) {
+        call.checkWrite(parsed.reads());
+        gate.admit(call, parsed.reads());
+      }
+    }
+    return parsed;
   }
 
   /** The parameters that change what a text does. Keys that were stored with none still match. */
@@ -60,27 +90,19 @@ public final class Updates {
         .collect(Collectors.joining());
   }
 
-  private static long attempt(Call call, Commits commits, Consumer<UpdateRun> operations) {
-    Seniority seniority = call.backend().admission().seniority();
+  private long attempt(Commits commits, Consumer<UpdateRun> operations) {
     long quickestNanos = Long.MAX_VALUE;
     for (int attempt = 1; ; attempt++) {
       long beganNanos = System.nanoTime();
       ReadSet reads;
       int contentionKey;
-      Seniority.Claim claim;
       try (Pending pending = new Pending();
           Overflow overflow = new Overflow(call, commits, pending)) {
         operations.accept(new UpdateRun(call, commits.store(), pending, overflow));
         quickestNanos = Math.min(quickestNanos, System.nanoTime() - beganNanos);
-        claim =
-            new Seniority.Claim(
-                pending.reads(), call.exchange().arrivalNanos(), call.timeoutNanos());
-        if (attempt == 1) {
-          seniority.check(claim, System.nanoTime());
-        }
         try {
           Write write = pending.toWrite(() -> call.catalog().version());
-          return overflow.hasBegun() ? overflow.commit(write) : timedCommit(call, commits, write);
+          return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write);
         } catch (HindsightException failure) {
           if (failure.code() != ErrorCode.CONFLICT || !pending.hasRead()) {
             throw failure;
@@ -94,6 +116,7 @@ public final class Updates {
             ErrorCode.WRITE_NOT_APPLIED,
             "what the update reads was changed by other writes in each of 30 attempts");
       }
+      gate.lost(System.nanoTime());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
         call.moveTo(call.backend().admission().contended(contentionKey));
@@ -101,7 +124,6 @@ public final class Updates {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
       }
-      seniority.claim(call, claim);
       if (attempt >= PATIENT_ATTEMPTS || (attempt > 1 && attempt * quickestNanos > PATIENT_NANOS)) {
         commits.rightOfWay().claim(reads, quickestNanos);
       }
@@ -109,20 +131,10 @@ public final class Updates {
     }
   }
 
-  private static long timedCommit(Call call, Commits commits, Write write) {
-    CommitDelay delay = call.backend().admission().commitDelay();
-    delay.began(call, System.nanoTime());
-    try {
-      return commits.commit(write);
-    } finally {
-      delay.ended(call, System.nanoTime());
-    }
-  }
-
   private static Parsed parse(String text) {
     Optional<List<DataUpdates.Operation>> plain = DataUpdates.parse(text, Template.NO_GRAPH);
     if (plain.isPresent()) {
-      return new Parsed(run -> plain.get().forEach(run::apply), false);
+      return new Parsed(run -> plain.get().forEach(run::apply), Set.of());
     }
     List<Update> operations = Queries.parseUpdate(text).getOperations();
     return new Parsed(
@@ -131,7 +143,6 @@ public final class Updates {
             run.apply(operations.get(i), i == operations.size() - 1);
           }
         },
-        operations.stream()
-            .anyMatch(each -> each instanceof UpdateModify || each instanceof UpdateDeleteWhere));
+        LikelyReads.of(operations));
   }
 }

@@ -375,6 +375,24 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void aRequestTooOldToRefuseIsKeptEvenIfTheRoomIsFull() {
+    Lane narrow = new Lane("queries", new Lane.Size(1, 0, 1, 0.5), this);
+    IntStream.range(0, 5).forEach(_ -> narrow.enter("a", 2 * SECOND, timeoutNanos));
+    assertEquals(4, narrow.waiting());
+  }
+
+  @Test
+  void aWaiterThatAStallHasMadeOldIsKept() {
+    timeoutNanos = 10 * SECOND;
+    IntStream.range(0, 8).forEach(_ -> lane.enter("a", 0, timeoutNanos));
+    Lane.Ticket last = lane.enter("a", 0, timeoutNanos);
+    for (now = 2 * SECOND; events.element().nanos() < now; ) {
+      events.remove().task().run();
+    }
+    assertFalse(last.admitted().isCompletedExceptionally());
+  }
+
+  @Test
   void aWaiterIsRefusedOnceItHasWaitedTooLong() {
     IntStream.range(0, 100).forEach(_ -> lane.enter("quick", 0, timeoutNanos).leave());
     IntStream.range(0, 400).forEach(_ -> lane.enter("stuck", 0, timeoutNanos));

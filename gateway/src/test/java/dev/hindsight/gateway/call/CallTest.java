@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
@@ -171,6 +173,24 @@ class CallTest {
               placesKeptAfter(Lane.MOST_WAIT_NANOS, call);
               return lane(Admission.Kind.HEAVY).running();
             }));
+  }
+
+  @Test
+  void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
+    assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
+    assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
+  }
+
+  private static int triesAfter(long nanos, Call call) {
+    Fiber.sleepNanos(nanos);
+    int[] tries = {0};
+    return call.carryThrough(
+        () -> {
+          if (++tries[0] < 3) {
+            throw new HindsightException(ErrorCode.OVERLOADED, "no room");
+          }
+          return tries[0];
+        });
   }
 
   private int placesKeptAfter(long nanos, Call call) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A member's lag is the longer of its waits for its disk and for a majority's replies. It gives
  * way only to one that has done far better for ten seconds, so what slows all members moves nothing
- * and the post cannot bounce back. No clock or I/O; thread-safe.
+ * and the post cannot bounce back. Where even those that answer are slow, as on machines short of
+ * CPU, silence is borne for longer, since an election would be slower still. No clock or I/O;
+ * thread-safe.
  */
 final class Succession {
   static final long TICK_MILLIS = 100;
 
-  /** The longest that it keeps from standing, whatever the others say of themselves. */
+  /** With its slack, the longest that it keeps from standing, whatever the others say. */
   static final long PATIENCE_MILLIS = 2_000;
 
   /** A write takes about four times the leader's lag. */
@@ -35,6 +38,14 @@ final class Succession {
   private static final int REMEMBERED_TICKS = 100;
   private static final long PRESENT_MILLIS = 3 * TICK_MILLIS;
   private static final long UNREACHABLE_MILLIS = 10_000;
+
+  /** Silence is borne for this many times a slow answer's wait, up to a limit. */
+  private static final int SLACK_PER_WAIT = 8;
+
+  static final long MOST_SLACK_MILLIS = 2_500;
+
+  /** A pause of this process makes fewer ticks than this look slow. */
+  private static final int SLOW_TICKS = 3;
 
   /** Writes wait while a successor catches up. */
   private static final int MAX_ENTRIES_BEHIND = 16;
@@ -58,6 +69,9 @@ final class Succession {
     }
   }
 
+  private static final Comparator<Peer> BY_ROUND_TRIP =
+      Comparator.comparingLong(peer -> peer.roundTripMillis);
+
   private record Rival(String name, Health health) {}
 
   private final Map<String, Peer> peers = new HashMap<>();
@@ -67,6 +81,8 @@ final class Succession {
   private final long[] waits = new long[LAG_TICKS];
   private final long[] ownWaits = new long[LAG_TICKS];
   private final long[] lags = new long[REMEMBERED_TICKS];
+  private final long[] answeredWaits = new long[REMEMBERED_TICKS];
+  private long slackMillis;
   private long ticks;
 
   Succession(String selfName, List<String> names) {
@@ -115,6 +131,20 @@ final class Succession {
     waits[(int) (ticks % LAG_TICKS)] = Math.max(diskWaitMillis, majorityWaitMillis);
     ownWaits[(int) (ticks % LAG_TICKS)] = self.waitMillis(nowMillis);
     lags[(int) (ticks % REMEMBERED_TICKS)] = median(waits);
+    answeredWaits[(int) (ticks % REMEMBERED_TICKS)] = answeredWaitMillis();
+    long[] sorted = answeredWaits.clone();
+    Arrays.sort(sorted);
+    long slowMillis = sorted[sorted.length - SLOW_TICKS];
+    slackMillis = Math.clamp(SLACK_PER_WAIT * slowMillis - PRESENT_MILLIS, 0, MOST_SLACK_MILLIS);
+  }
+
+  /** How long the last answers of a majority took. One that is silent says nothing of that. */
+  private long answeredWaitMillis() {
+    return Stream.concat(Stream.of(self), others.stream().sorted(BY_ROUND_TRIP).limit(majority - 1))
+        .filter(peer -> peer.health != null)
+        .mapToLong(peer -> peer.roundTripMillis)
+        .max()
+        .orElse(0);
   }
 
   synchronized long lagMillis() {
@@ -137,7 +167,7 @@ final class Succession {
    * @param quietMillis since it last heard from a leader or saw a term begin
    */
   synchronized boolean holdsBack(long term, long committedIndex, long quietMillis, long nowMillis) {
-    return quietMillis < PATIENCE_MILLIS
+    return quietMillis < PATIENCE_MILLIS + slackMillis
         && (betterThan(worstLagMillis(), committedIndex).isPresent()
             || others.stream()
                 .map(peer -> present(peer, nowMillis))
@@ -146,11 +176,11 @@ final class Succession {
 
   synchronized boolean isWorking(String name, long nowMillis) {
     Health health = present(peer(name), nowMillis);
-    return health != null && health.working();
+    return health != null && (health.working() || slackMillis > 0);
   }
 
-  private static @Nullable Health present(Peer peer, long nowMillis) {
-    return nowMillis - peer.heardMillis <= PRESENT_MILLIS ? peer.health : null;
+  private @Nullable Health present(Peer peer, long nowMillis) {
+    return nowMillis - peer.heardMillis <= PRESENT_MILLIS + slackMillis ? peer.health : null;
   }
 
   private Optional<String> betterThan(long lagMillis, long committedIndex) {

@@ -141,6 +141,20 @@ final class SuccessionTest {
   }
 
   @Test
+  void whereAllAnswerSlowlySilenceIsBorneForLongerButNotForEver() {
+    said.put("b", new Health(TERM, true, false, COMMITTED, 0, 0));
+    NAMES.forEach(name -> roundTrips.put(name, 400L));
+    pass(10, 0);
+    roundTrips.putAll(Map.of("b", 8_000L, "c", 8_000L));
+    pass(20, 0);
+    assertTrue(holdsBack(Succession.PATIENCE_MILLIS));
+    assertTrue(succession.isWorking("c", now));
+    assertFalse(holdsBack(Succession.PATIENCE_MILLIS + Succession.MOST_SLACK_MILLIS));
+    pass(15, 0);
+    assertFalse(succession.isWorking("c", now));
+  }
+
+  @Test
   void aDeposedLeaderGetsNone() {
     said.put("b", new Health(TERM - 1, true, false, COMMITTED, 0, 0));
     pass(1, 0);

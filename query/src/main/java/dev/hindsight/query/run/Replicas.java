@@ -30,6 +30,7 @@ final class Replicas {
   private static final int NEAREST_COPIES = 3;
   private static final int MIRROR_IN_FLIGHT = 64;
   private static final int SWAMPED_IN_FLIGHT = 16;
+  private static final long SWAMPED_NANOS = 500_000_000;
   private static final long MIRROR_PENALTY = 1L << 20;
   private static final long SLOW_PENALTY = 1L << 25;
   private static final long SILENT_PENALTY = 1L << 30;
@@ -72,6 +73,7 @@ final class Replicas {
     private long heardNanos;
     private long failedNanos = System.nanoTime() - FAILED_NANOS;
     private long sampledNanos;
+    private long lastTookNanos;
     private long quickestNanos = Long.MAX_VALUE;
 
     /**
@@ -96,7 +98,8 @@ final class Replicas {
         failedNanos = heardNanos;
         return;
       }
-      quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
+      lastTookNanos = heardNanos - sentNanos;
+      quickestNanos = Math.min(quickestNanos, lastTookNanos);
       double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
       sampledNanos = heardNanos;
       typicalNanos =
@@ -107,7 +110,6 @@ final class Replicas {
                   : typicalNanos / step;
     }
 
-    /** Whether it is answering other requests, so that one which timed out only stood in line. */
     boolean isAnswering(long now) {
       return typicalNanos > 0 && now - sampledNanos < ANSWERING_NANOS;
     }
@@ -148,14 +150,21 @@ final class Replicas {
       return nodes;
     }
 
-    boolean isAnswering(long now) {
-      return Stream.of(nodes).anyMatch(node -> node.isAnswering(now));
-    }
-
-    /** Whether they are at work, and each owes this loop a long line of replies. */
-    boolean areSwamped(long now) {
-      return isAnswering(now)
-          && Stream.of(nodes).allMatch(node -> node.inFlight.get() >= SWAMPED_IN_FLIGHT);
+    /**
+     * Whether they are at work, and each owes this loop a long and slow line of replies.
+     *
+     * @param waitedNanos how long the caller has stood in that line
+     */
+    boolean areSwamped(long waitedNanos, long now) {
+      boolean answering = false;
+      for (Node node : nodes) {
+        if (node.inFlight.get() < SWAMPED_IN_FLIGHT
+            || Math.max(waitedNanos, node.lastTookNanos) < SWAMPED_NANOS) {
+          return false;
+        }
+        answering |= node.isAnswering(now);
+      }
+      return answering;
     }
 
     /** Whether its queue stands, while those of other shards do not. */

@@ -29,10 +29,11 @@ final class ShardCall {
   /** After this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = 400_000_000;
 
-  private static final long TIMEOUT_MILLIS = 4000;
+  /** A copy that has answered nothing for this long is given up. */
+  private static final long SILENCE_NANOS = 4_000_000_000L;
 
-  /** A burst can be admitted before any reply shows that its replicas are behind. */
-  private static final long MOST_QUEUEING_NANOS = 1_500_000_000;
+  /** One that answers other requests may keep this one waiting for so long. */
+  private static final long TIMEOUT_MILLIS = 30_000;
 
   /** Starting afresh repeats work, so the wait for a silent copy grows with the call's age. */
   private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
@@ -108,6 +109,7 @@ final class ShardCall {
         copies.prolongCongestion(now);
       }
     }
+    refuseIfSwamped(0, now);
     if (timing) {
       copies.asked(now);
     }
@@ -162,8 +164,9 @@ final class ShardCall {
         failOver(now);
         continue;
       }
-      if (timing && now - wantedNanos > MOST_QUEUEING_NANOS && copies.areSwamped(now)) {
-        throw overloaded();
+      refuseIfSwamped(now - wantedNanos, now);
+      if (isOverdue(now) && attempts.stream().allMatch(each -> isGone(each.copy, now))) {
+        throw unreachable(copies.nodes()[attempts.getFirst().copy].name + " has gone silent");
       }
       long patience = patienceNanos(now);
       if (now - sentNanos >= patience) {
@@ -303,35 +306,47 @@ final class ShardCall {
     }
     HindsightException failure = requireNonNull(lastFailure);
     if (failure.code() == ErrorCode.OVERLOADED) {
-      throw failure;
-    }
-    if (chosen < 0 && isOverdue(now) && !gettingReady && copies.isAnswering(now)) {
-      throw overloaded();
-    }
-    if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
-      throw chosen >= 0
-          ? cutShort(failure.getMessage())
-          : new HindsightException(ErrorCode.STORE_UNREACHABLE, unreachable(failure.getMessage()));
+      if (run.query().congestion().mayRefuse()) {
+        throw failure;
+      }
+      passes++;
+    } else if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
+      throw unreachable(failure.getMessage());
     }
     tried = 0;
     gettingReady = false;
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
   }
 
-  private HindsightException overloaded() {
-    return new HindsightException(
-        ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
+  /** A burst can be admitted before any reply shows that its replicas are behind. */
+  private void refuseIfSwamped(long waitedNanos, long now) {
+    if (!Fiber.isLong()
+        && copies.areSwamped(waitedNanos, now)
+        && run.query().congestion().mayRefuse()) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "store " + storeName() + " has too many requests waiting");
+    }
   }
 
   private boolean isOverdue(long now) {
-    return now - wantedNanos > TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
+    return now - wantedNanos > SILENCE_NANOS;
+  }
+
+  private boolean isGone(int copy, long now) {
+    return copies.nodes()[copy].silenceNanos(now) > SILENCE_NANOS;
   }
 
   private CutShort cutShort(String cause) {
-    return new CutShort(ErrorCode.STORE_UNREACHABLE, unreachable(cause));
+    return new CutShort(ErrorCode.STORE_UNREACHABLE, describe(cause));
   }
 
-  private String unreachable(String cause) {
+  private HindsightException unreachable(String cause) {
+    return chosen >= 0
+        ? cutShort(cause)
+        : new HindsightException(ErrorCode.STORE_UNREACHABLE, describe(cause));
+  }
+
+  private String describe(String cause) {
     return "store " + storeName() + " is unreachable: " + cause;
   }
 

@@ -82,12 +82,13 @@ class ReplicasTest {
       first.sent(start);
     }
     first.answered(start, true);
-    assertFalse(both.areSwamped(start));
+    assertFalse(both.areSwamped(600 * MILLI, start));
 
     for (int i = 0; i < 40; i++) {
       second.sent(start);
     }
-    assertTrue(both.areSwamped(start));
-    assertFalse(both.areSwamped(System.nanoTime() + 4000 * MILLI));
+    assertFalse(both.areSwamped(400 * MILLI, start));
+    assertTrue(both.areSwamped(600 * MILLI, start));
+    assertFalse(both.areSwamped(600 * MILLI, System.nanoTime() + 4000 * MILLI));
   }
 }

@@ -1,0 +1,121 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Refuses, as it arrives, a load or an update that reads, if its timeout has no room for the
+ * commits that it may need. An update learns that it has lost only at the end of a commit, which is
+ * too late for a refusal.
+ *
+ * <p>Of updates that read the same data, one wins in each round. So all that are let in finish, if
+ * they are few and no more join them. Rivals on this gateway are counted. Those on others show in
+ * the commits that every gateway hears: while they last, what they read never stays unchanged for a
+ * round, and no gateway lets in another.
+ */
+public final class WriteGate {
+  /** The commits' worth of time that a write needs on a gateway that has been refusing. */
+  private static final int COMMITS_UNDER_STRAIN = 10;
+
+  /** A rival here stands for some on other gateways, and each takes a read and a commit. */
+  private static final int COMMITS_PER_RIVAL = 6;
+
+  /** With time for this many, an update outlasts rivals that keep coming. */
+  private static final int COMMITS_FOR_A_CROWD = 40;
+
+  private static final int COMMITS_PER_ROUND = 3;
+  private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MOST_HEARD = 256;
+
+  private record Heard(CommitRecord record, long nanos) {}
+
+  private final CommitDelay delay = new CommitDelay();
+  private final Map<Object, Set<ReadSet.Entry>> admitted = new ConcurrentHashMap<>();
+  private final ArrayDeque<Heard> heard = new ArrayDeque<>();
+  private volatile long lostNanos;
+
+  WriteGate(long now) {
+    lostNanos = now - TROUBLE_NANOS;
+  }
+
+  public CommitDelay delay() {
+    return delay;
+  }
+
+  /** Notes a commit by any gateway. Only the last few count, since slow ones are not many. */
+  public void heard(CommitRecord record, long now) {
+    Heard commit = new Heard(record, now);
+    synchronized (heard) {
+      if (heard.size() == MOST_HEARD) {
+        heard.remove();
+      }
+      heard.add(commit);
+    }
+  }
+
+  /** Notes that an update must run again. */
+  public void lost(long now) {
+    lostNanos = now;
+  }
+
+  /**
+   * Judges a write that has just arrived.
+   *
+   * @param reads what it may read; nothing for a load
+   * @param strained whether the gateway has lately refused requests
+   * @throws HindsightException {@code OVERLOADED} if it might not finish in time
+   */
+  public void check(Set<ReadSet.Entry> reads, boolean strained, long timeoutNanos, long now) {
+    long commitNanos = Math.max(1, delay.nanos(now));
+    long spare = timeoutNanos / commitNanos - (strained ? COMMITS_UNDER_STRAIN : 0);
+    if (spare < 0) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "commits are too slow for this write's timeout");
+    }
+    if (reads.isEmpty()) {
+      return;
+    }
+    boolean troubled = strained || now - lostNanos < TROUBLE_NANOS;
+    if ((spare < (long) COMMITS_PER_RIVAL * admitted.size()
+            && spare < COMMITS_PER_RIVAL * rivals(reads))
+        || (troubled
+            && spare < COMMITS_FOR_A_CROWD
+            && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos))) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "too many updates of the same data are under way");
+    }
+  }
+
+  /** Counts an update as a rival of those that read the same, until it is {@link #withdraw}n. */
+  public void admit(Object update, Set<ReadSet.Entry> reads) {
+    admitted.put(update, reads);
+  }
+
+  public void withdraw(Object update) {
+    admitted.remove(update);
+  }
+
+  private long rivals(Set<ReadSet.Entry> reads) {
+    return admitted.values().stream().filter(other -> !Collections.disjoint(reads, other)).count();
+  }
+
+  private boolean hasChanged(Set<ReadSet.Entry> reads, long sinceNanos) {
+    List<Heard> recent;
+    synchronized (heard) {
+      recent = List.copyOf(heard);
+    }
+    Predicate<CommitRecord> overlap = new ReadSet(0, List.copyOf(reads)).overlap();
+    return recent.stream()
+        .anyMatch(each -> each.nanos - sinceNanos > 0 && overlap.test(each.record));
+  }
+}
