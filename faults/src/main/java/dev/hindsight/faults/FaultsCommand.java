@@ -12,6 +12,7 @@ import dev.hindsight.faults.inject.Nemesis;
 import dev.hindsight.faults.load.Backups;
 import dev.hindsight.faults.load.Client;
 import dev.hindsight.faults.load.Gateways;
+import dev.hindsight.faults.load.Rehearsal;
 import dev.hindsight.faults.load.Workload;
 import dev.hindsight.faults.report.RunFiles;
 import dev.hindsight.faults.report.Summary;
@@ -164,6 +165,7 @@ public final class FaultsCommand implements Callable<Integer> {
         out == null ? Files.createTempDirectory("hindsight-faults-") : Files.createDirectories(out);
     require(!Files.exists(folder.resolve("cluster")), folder + " holds an earlier run");
     System.out.println("Seed " + seed + "; results go to " + folder);
+    Rehearsal.hold();
     Cluster cluster = new Cluster(folder.resolve("cluster"), faketime);
     History history = urls == null ? runLocal(cluster, kinds) : run(urls, null, kinds);
     Verdict verdict = Verdict.of(history);
@@ -187,7 +189,8 @@ public final class FaultsCommand implements Callable<Integer> {
         stores,
         uncopied == null ? Set.of() : Set.copyOf(uncopied),
         routes == null ? usual : Set.copyOf(routes),
-        rebuilds);
+        rebuilds,
+        copyMemory != null);
   }
 
   private List<Fault> kinds() {

@@ -16,7 +16,7 @@ record Calm(long from, long to) {
       return List.of();
     }
     List<Calm> calms = new ArrayList<>();
-    long since = 0;
+    long since = history.loadBegan();
     for (Episode episode : history.episodes()) {
       calms.add(new Calm(since + SETTLING_MICROS, episode.start()));
       if (episode.faults().size() == 1) {

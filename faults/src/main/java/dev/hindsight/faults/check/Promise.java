@@ -21,7 +21,9 @@ public enum Promise {
   PLANS("P4: settled plans are no slower than the baseline, on copies or on the stores"),
   RIGHTS("I13: to a token for some stores, every answer is exactly that of those stores"),
   ROUTED("no copy answers with copies=off or for a store that may not be copied"),
-  COPIES_USED("I14 I15: once conditions have settled, every gateway answers from copies"),
+  COPIES_USED("I14 I15: once conditions have settled, every gateway answers mostly from copies"),
+  COPIES_FIT("a copy keeps within its gateway's limit"),
+  COPIES_STAY("I15: a pause moves no copy"),
   EXERCISED("the run met each route, and the rebuilds of copies, that it was meant to test");
 
   private final String statement;

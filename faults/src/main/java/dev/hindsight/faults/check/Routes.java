@@ -17,6 +17,11 @@ record Routes(History history, Verdict verdict) {
   /** Fewer answers by a route say little about it. */
   private static final int LEAST_ANSWERS = 50;
 
+  /** Of the answers that may come from copies, at least these shares must. */
+  private static final double SHARE_IF_ALL_HELD = 0.8;
+
+  private static final double SHARE_IF_SOME_HELD = 0.2;
+
   private static final List<Route> BY_COPIES = List.of(Route.COPY, Route.FORWARDED, Route.MIXED);
 
   void check() {
@@ -41,8 +46,8 @@ record Routes(History history, Verdict verdict) {
     }
     verdict.expect(
         Promise.EXERCISED,
-        history.rebuilds() >= setting.rebuilds(),
-        () -> "only %d serving copies were replaced".formatted(history.rebuilds()));
+        history.copies().rebuilds() >= setting.rebuilds(),
+        () -> "only %d serving copies were replaced".formatted(history.copies().rebuilds()));
     if (!Collections.disjoint(setting.routes(), BY_COPIES)) {
       Calm.of(history).forEach(this::checkCopiesUsed);
     }
@@ -60,17 +65,24 @@ record Routes(History history, Verdict verdict) {
   }
 
   private void checkCopiesUsed(Calm calm) {
+    Setting setting = history.setting();
+    double share = setting.copiesHoldAll() ? SHARE_IF_ALL_HELD : SHARE_IF_SOME_HELD;
     calm.answers(history.reads()).stream()
         .filter(read -> read.mode() == Mode.UNCACHED)
         .collect(Collectors.groupingBy(read -> read.exchange().gateway()))
         .forEach(
             (gateway, reads) -> {
               if (reads.size() >= LEAST_ANSWERS) {
+                long byCopies =
+                    reads.stream()
+                        .filter(read -> BY_COPIES.stream().anyMatch(read::isServed))
+                        .count();
                 verdict.expect(
                     Promise.COPIES_USED,
-                    reads.stream().anyMatch(read -> BY_COPIES.stream().anyMatch(read::isServed)),
+                    byCopies >= share * reads.size(),
                     () ->
-                        "gateway %d asked only the stores %s".formatted(gateway, calm.describe()));
+                        "gateway %d used copies for %d of %d answers %s"
+                            .formatted(gateway, byCopies, reads.size(), calm.describe()));
               }
             });
   }

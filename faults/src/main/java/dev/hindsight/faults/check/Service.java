@@ -75,7 +75,7 @@ record Service(History history, Verdict verdict) {
 
   private void check(Read read) {
     Exchange query = read.exchange();
-    if (query.status() == 401 && read.view().hidden() != 0 && followsRebuild(query)) {
+    if (query.status() == 401 && isJudgedWithItsToken(query)) {
       return;
     }
     check(query, true, read.view().deadlineSeconds());
@@ -146,10 +146,8 @@ record Service(History history, Verdict verdict) {
     }
   }
 
-  /** A rebuild of the ledger ends every token. */
-  private boolean followsRebuild(Exchange exchange) {
-    return history.episodes().stream()
-        .anyMatch(episode -> episode.rebuildsLedger() && episode.start() <= exchange.end());
+  private boolean isJudgedWithItsToken(Exchange query) {
+    return history.tokenRequests().stream().anyMatch(request -> request.exchange().equals(query));
   }
 
   private List<Episode> during(Exchange exchange) {
@@ -187,7 +185,8 @@ record Service(History history, Verdict verdict) {
     boolean namesCause =
         switch (failure.code()) {
           case "STORE_UNREACHABLE" ->
-              Stream.concat(history.stores().stream(), Stream.of(Stock.STORE))
+              Stream.of(history.stores(), history.otherStores(), List.of(Stock.STORE))
+                  .flatMap(List::stream)
                   .anyMatch(failure.detail()::contains);
           case "LEDGER_UNREACHABLE", "DEADLINE", "VERSION_GONE", "NOT_READY", "OVERLOADED" -> true;
           case Exchange.NOT_APPLIED, Exchange.OUTCOME_UNKNOWN -> !isQuery;

@@ -25,6 +25,7 @@ public final class Verdict {
     new Tokens(history, verdict).check();
     Plans.check(history, verdict);
     new Routes(history, verdict).check();
+    new CopyRules(history, verdict).check();
     return verdict;
   }
 

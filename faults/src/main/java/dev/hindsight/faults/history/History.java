@@ -7,37 +7,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * The record of a run.
  *
- * @param rebuilds how often a running gateway was seen to replace its serving copy
+ * @param stores those that were written to
+ * @param otherStores those that the cluster has besides, which its errors may name too
  * @param faultsKnown false if someone else injected them, so that no failure can be blamed
  * @param receipts the receipts that the last query of all found, or null if it got no answer
  */
 public record History(
     Setting setting,
     List<String> stores,
+    List<String> otherStores,
     List<Read> reads,
     List<Write> writes,
     List<Backup> backups,
     List<TokenRequest> tokenRequests,
     List<Cancellation> cancellations,
-    long rebuilds,
+    Copies copies,
     boolean faultsKnown,
     List<Episode> episodes,
     @Nullable List<String> receipts,
+    long loadBegan,
     long end) {
 
   public History with(List<Backup> taken) {
     return new History(
         setting,
         stores,
+        otherStores,
         reads,
         writes,
         taken,
         tokenRequests,
         cancellations,
-        rebuilds,
+        copies,
         faultsKnown,
         episodes,
         receipts,
+        loadBegan,
         end);
   }
 

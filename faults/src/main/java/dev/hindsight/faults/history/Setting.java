@@ -10,6 +10,16 @@ import java.util.Set;
  * @param uncopied those whose data may not be copied into gateways
  * @param routes those by which answers must come
  * @param rebuilds how often, at least, running gateways must replace their serving copies
+ * @param tightMemory whether copies were given a limit of their own
  */
 public record Setting(
-    List<String> firstStores, Set<String> uncopied, Set<Route> routes, int rebuilds) {}
+    List<String> firstStores,
+    Set<String> uncopied,
+    Set<Route> routes,
+    int rebuilds,
+    boolean tightMemory) {
+  /** Whether every gateway's copy can hold all the data. */
+  public boolean copiesHoldAll() {
+    return !tightMemory && uncopied.isEmpty();
+  }
+}

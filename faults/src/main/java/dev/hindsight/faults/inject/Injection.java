@@ -5,6 +5,7 @@ import dev.hindsight.faults.cluster.Links.Rule;
 import dev.hindsight.faults.cluster.LoopDisk;
 import dev.hindsight.faults.cluster.NodeFolder;
 import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.load.Transfers;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,10 +84,7 @@ final class Injection {
         cluster.start(List.of(node));
       }
       case PAUSE, LONG_PAUSE -> {
-        String node = hit(fault, victim());
-        cluster.pause(node, true);
-        Thread.sleep(Duration.ofSeconds(fault == Fault.PAUSE ? 2 : 90));
-        cluster.pause(node, false);
+        pause(hit(fault, victim()), Duration.ofSeconds(fault == Fault.PAUSE ? 2 : 90));
       }
       case PARTITION -> impose(Rule.block(touching(hit(fault, victim()))));
       case DELAY -> impose(Rule.delay(touching(hit(fault, victim())), random.nextInt(20, 300)));
@@ -226,6 +224,23 @@ final class Injection {
         .filter(gateways::contains)
         .map(gateways::indexOf)
         .collect(Collectors.toSet());
+  }
+
+  /** Beside another fault, copies may have other reasons to move. */
+  private void pause(String node, Duration length) throws IOException, InterruptedException {
+    Transfers.Interruption pause =
+        () -> {
+          cluster.pause(node, true);
+          Thread.sleep(length);
+        };
+    List<String> gateways = status.withRole("gateway");
+    int witness = (gateways.indexOf(node) + 1) % gateways.size();
+    if (victims.size() == 1 && !outage()) {
+      workload.copies().around(node, witness, pause);
+    } else {
+      pause.run();
+    }
+    cluster.pause(node, false);
   }
 
   private void kill(Fault fault, List<String> nodes) throws IOException, InterruptedException {

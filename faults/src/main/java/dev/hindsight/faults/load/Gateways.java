@@ -58,9 +58,10 @@ public final class Gateways implements AutoCloseable {
    * @param headers names and values
    */
   record Request(String method, String target, List<String> headers, String body) {
-    /** Tokens, running queries and metrics are not data, and their responses name no version. */
+    /** Responses about the cluster itself name no version. */
     boolean isAboutData() {
-      return Stream.of("/tokens", "/queries", "/metrics").noneMatch(target::startsWith);
+      return Stream.of("/tokens", "/queries", "/metrics", "/copies", "/stores")
+          .noneMatch(target::startsWith);
     }
   }
 
@@ -147,7 +148,7 @@ public final class Gateways implements AutoCloseable {
         .orElse(choices.getFirst());
   }
 
-  /** Sends a request about tokens, running queries or metrics. */
+  /** Sends a request that is not about data. */
   Text manage(int gateway, String method, String path, String json) throws InterruptedException {
     List<String> lines = new CopyOnWriteArrayList<>();
     Request request =
@@ -155,6 +156,15 @@ public final class Gateways implements AutoCloseable {
     return new Text(
         send(gateway, request, Exchange.DEADLINE_SECONDS, lines::add).exchange(),
         String.join("\n", lines));
+  }
+
+  /** The names of the cluster's stores, or none if the gateway does not say. */
+  List<String> stores(int gateway) throws IOException, InterruptedException {
+    return JSON.readTree(manage(gateway, "GET", "/stores", "").body())
+        .path("stores")
+        .valueStream()
+        .map(store -> store.path("name").asText())
+        .toList();
   }
 
   /** Sends one request. An interrupt closes its connection. */

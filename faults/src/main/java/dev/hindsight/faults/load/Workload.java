@@ -35,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The open-loop mix of reads and writes. */
 public final class Workload implements AutoCloseable {
@@ -70,7 +71,7 @@ public final class Workload implements AutoCloseable {
   private final Transfers transfers;
   private final RightsClient rights;
   private final StockClient stock;
-  private final Rebuilds rebuilds;
+  private final CopyWatch copies;
   private final Setting setting;
   private final GraphClient graphs;
   private final TokenClient tokens;
@@ -85,6 +86,8 @@ public final class Workload implements AutoCloseable {
   private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
   private final Queue<Range> loads = new LinkedBlockingQueue<>();
   private final Queue<Range> mediumRanges = new LinkedBlockingQueue<>();
+  private List<String> storesFound = List.of();
+  private long loadBegan;
   private volatile long latestEntry = 1;
   private volatile Change.Retag latestRetag = new Change.Retag(0, 0);
   private volatile Forks.Side heavySide = Forks.Side.LEFT;
@@ -99,7 +102,7 @@ public final class Workload implements AutoCloseable {
     transfers = new Transfers(gateways, recorder, this::fresh);
     rights = new RightsClient(gateways, recorder, requests);
     stock = new StockClient(gateways, recorder, clock);
-    rebuilds = new Rebuilds(gateways);
+    copies = new CopyWatch(gateways);
     graphs = new GraphClient(gateways, recorder);
     tokens = new TokenClient(gateways, requests);
     cancels = new CancelClient(gateways, requests, clock);
@@ -114,6 +117,8 @@ public final class Workload implements AutoCloseable {
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       recorder.prepare(change);
     }
+    storesFound = gateways.stores(0);
+    loadBegan = clock.micros();
     stream(readsPerSecond, random -> ask(view(random), anyMode(random)));
     stream(writesPerSecond, this::write);
     stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
@@ -139,7 +144,7 @@ public final class Workload implements AutoCloseable {
     stream(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
     stream(2, random -> ask(View.STOCK, anyMode(random)));
     stream(0.25, this::medium);
-    stream(1, _ -> () -> rebuilds.look(gateways.choose()));
+    stream(1, _ -> () -> copies.look(gateways.choose()));
     List<Integer> masks = requests.homes().hiddenMasks();
     if (others.contains(Client.RIGHTS) && masks.size() > 1) {
       if (!rights.makeTokens()) {
@@ -289,6 +294,10 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  public CopyWatch copies() {
+    return copies;
+  }
+
   public StockClient stock() {
     return stock;
   }
@@ -418,9 +427,7 @@ public final class Workload implements AutoCloseable {
     threads.close();
     Deque<View> unread = new ArrayDeque<>(Entries.everything());
     unread.add(View.BALLAST);
-    for (int gateway : gateways.inUse()) {
-      readUntilFailure(gateway, new ArrayDeque<>(unread), Mode.UNCACHED);
-    }
+    List<Integer> unreadGateways = readFromEachGateway(unread);
     unread.addAll(graphs.everything(Shape.GRAPH));
     unread.addAll(graphs.everything(Shape.GRAPH_GET));
     List<String> receipts = null;
@@ -438,16 +445,37 @@ public final class Workload implements AutoCloseable {
     return new History(
         setting,
         requests.stores(),
+        storesFound.stream().filter(store -> !requests.stores().contains(store)).toList(),
         recorder.reads(),
         recorder.writes(),
         List.of(),
-        tokens.finish(receipts != null),
+        Stream.concat(tokens.finish(receipts != null).stream(), rights.tokenRequests().stream())
+            .toList(),
         cancels.cancellations(),
-        rebuilds.count(),
+        copies.finish(unreadGateways),
         faultsKnown,
         episodes,
         receipts,
+        loadBegan,
         clock.micros());
+  }
+
+  /** Gives the gateways that had not answered all in time. */
+  private List<Integer> readFromEachGateway(Deque<View> views) throws InterruptedException {
+    List<Integer> failing = new ArrayList<>();
+    for (int gateway : gateways.inUse()) {
+      Deque<View> unread = new ArrayDeque<>(views);
+      long giveUp = clock.micros() + LAST_READ_MICROS;
+      readUntilFailure(gateway, unread, Mode.UNCACHED);
+      while (!unread.isEmpty() && clock.micros() < giveUp) {
+        Thread.sleep(100);
+        readUntilFailure(gateway, unread, Mode.UNCACHED);
+      }
+      if (!unread.isEmpty()) {
+        failing.add(gateway);
+      }
+    }
+    return failing;
   }
 
   private void readUntilFailure(int gateway, Deque<View> unread, Mode mode)

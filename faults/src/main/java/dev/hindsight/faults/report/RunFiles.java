@@ -39,6 +39,7 @@ public final class RunFiles {
     lines.addAll(history.backups());
     lines.addAll(history.tokenRequests());
     lines.addAll(history.cancellations());
+    lines.add(history.copies());
     lines.add(Collections.singletonMap("receipts", history.receipts()));
     ObjectMapper json = new ObjectMapper();
     Path file = folder.resolve("history.jsonl.gz");

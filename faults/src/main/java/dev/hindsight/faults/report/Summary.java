@@ -33,7 +33,8 @@ public final class Summary {
     text.append("\nServed: ").append(routes(history.reads().stream()));
     text.append("\nServed to tokens for some stores: ");
     text.append(routes(history.reads().stream().filter(read -> read.view().hidden() != 0)));
-    text.append("\nServing copies replaced by running gateways: ").append(history.rebuilds());
+    text.append("\nServing copies replaced by running gateways: ")
+        .append(history.copies().rebuilds());
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
     text.append("\nBackups and restores: ");
     text.append(outcomes(history.backups().stream().map(Backup::exchange))).append("\n\n");

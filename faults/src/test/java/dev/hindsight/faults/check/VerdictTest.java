@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Cancellation;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Contents;
 import dev.hindsight.faults.history.Change.Range;
+import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
@@ -26,6 +27,7 @@ import dev.hindsight.faults.model.Homes;
 import dev.hindsight.faults.model.Requests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +39,7 @@ class VerdictTest {
   private static final Change INCREMENT = new Change.Increment(Entries.ACCOUNTS);
   private static final Homes HOMES = new Homes(List.of("alpha", "beta", "gamma"));
 
-  private Setting setting = new Setting(HOMES.stores(), Set.of(), Set.of(), 0);
+  private Setting setting = new Setting(HOMES.stores(), Set.of(), Set.of(), 0, false);
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
@@ -45,6 +47,11 @@ class VerdictTest {
   private final List<Cancellation> cancellations = new ArrayList<>();
   private final List<Episode> episodes = new ArrayList<>();
   private final List<String> receipts = new ArrayList<>();
+
+  private final List<Copies.Size> sizes = new ArrayList<>();
+  private final List<Copies.Pause> pauses = new ArrayList<>();
+  private final List<Integer> unread = new ArrayList<>();
+  private long loadBegan;
 
   private static long at(int second) {
     return second * 1_000_000L;
@@ -104,15 +111,17 @@ class VerdictTest {
         new History(
             setting,
             HOMES.stores(),
+            List.of("delta"),
             reads,
             writes,
             backups,
             tokenRequests,
             cancellations,
-            0,
+            new Copies(0, sizes, pauses, unread),
             true,
             episodes,
             receipts,
+            loadBegan,
             at(1000));
     assertEquals(Set.of(expected), Verdict.of(history).broken());
   }
@@ -534,29 +543,109 @@ class VerdictTest {
     Digest answer = Effects.of(ADD_ONE, List.of(), HOMES).get(parts);
     reads.add(new Read(parts, Read.Mode.UNCACHED, ok(3, 5), "", "copy", answer));
     assertBroken();
-    setting = new Setting(HOMES.stores(), Set.of("beta"), Set.of(), 0);
+    setting = new Setting(HOMES.stores(), Set.of("beta"), Set.of(), 0, false);
     assertBroken(Promise.ROUTED);
   }
 
   @Test
   void aRunFailsIfItMissesWhatItWasMeantToTest() {
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 0);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 0, false);
     assertBroken(Promise.EXERCISED);
     serveMany(1, Route.FORWARDED);
     assertBroken();
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 1);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.FORWARDED), 1, false);
     assertBroken(Promise.EXERCISED);
   }
 
   @Test
   void copiesMustBeBackInUseAfterAMinute() {
-    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
     write(1, ADD_ONE, refused(200));
     serveMany(1, Route.COPY);
     serveMany(30, Route.STORES);
     assertBroken();
     serveMany(90, Route.STORES);
     assertBroken(Promise.COPIES_USED);
+  }
+
+  @Test
+  void theFirstCalmMinuteCountsFromTheLoadsStart() {
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
+    write(1, ADD_ONE, refused(200));
+    loadBegan = at(45);
+    serveMany(50, Route.COPY);
+    serveMany(90, Route.STORES);
+    assertBroken();
+    serveMany(110, Route.STORES);
+    assertBroken(Promise.COPIES_USED);
+  }
+
+  @Test
+  void halfOfTheAnswersFromCopiesAreEnoughOnlyWhereCopiesCannotHoldAll() {
+    write(1, ADD_ONE, refused(200));
+    serveMany(90, Route.COPY);
+    serveMany(90, Route.STORES);
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, true);
+    assertBroken();
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false);
+    assertBroken(Promise.COPIES_USED);
+  }
+
+  @Test
+  void aCopyMayBeOverItsLimitOnlyForAMoment() {
+    sizes.add(new Copies.Size(0, at(1), 11, 10));
+    sizes.add(new Copies.Size(0, at(3), 0, 10));
+    sizes.add(new Copies.Size(0, at(9), 11, 10));
+    assertBroken();
+    sizes.add(new Copies.Size(0, at(15), 11, 10));
+    assertBroken(Promise.COPIES_FIT);
+  }
+
+  @Test
+  void aPauseLeavesEachGroupItsHolders() {
+    Map<String, Set<String>> before = Map.of("p", Set.of("a", "b"));
+    pauses.add(new Copies.Pause("a", before, before));
+    assertBroken();
+    pauses.add(new Copies.Pause("a", before, Map.of("p", Set.of("b", "c"))));
+    assertBroken(Promise.COPIES_STAY);
+  }
+
+  @Test
+  void everyGatewayMustFinishItsLastRead() {
+    unread.add(1);
+    assertBroken(Promise.RECOVERS);
+  }
+
+  @Test
+  void aRebuildExcusesOnlyTheTokensThatWereMadeBeforeItsEnd() {
+    episodes.add(
+        new Episode(
+            List.of("cluster ledger-rebuild"),
+            at(3),
+            at(4),
+            at(4),
+            true,
+            Set.of(),
+            Set.of(),
+            List.of()));
+    View limited = new View(Shape.PARTS, 1, 1);
+    token(Verb.MAKE, ok(1, 0));
+    token(Verb.QUERY, denied(6));
+    read(limited, denied(6));
+    assertBroken();
+    tokenRequests.add(new TokenRequest(2, Verb.MAKE, ok(7, 0)));
+    tokenRequests.add(new TokenRequest(2, Verb.QUERY, denied(9)));
+    read(limited, denied(9));
+    assertBroken(Promise.TOKEN_KEPT);
+  }
+
+  @Test
+  void anErrorMayNameAnyStoreThatTheClusterHas() {
+    episode(1, 9, true);
+    read(View.SCAN, new Exchange(at(2), at(3), 0, 503, "STORE_UNREACHABLE", "", "store delta", 0));
+    assertBroken();
+    read(View.SCAN, new Exchange(at(2), at(3), 0, 503, "STORE_UNREACHABLE", "", "store omega", 0));
+    assertBroken(Promise.EXPLICIT);
   }
 
   private void serveMany(int second, Route route) {

@@ -1,0 +1,20 @@
+package dev.hindsight.faults.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the gateways showed of their serving copies.
+ *
+ * @param rebuilds how often a running gateway was seen to replace its copy
+ * @param unread the gateways that never finished their last read of everything
+ */
+public record Copies(long rebuilds, List<Size> sizes, List<Pause> pauses, List<Integer> unread) {
+  /** A copy's memory, and its limit, at one time. */
+  public record Size(int gateway, long micros, long bytes, long limitBytes) {}
+
+  /** The holders of each group, by its predicates, as a pause began and as it ended. */
+  public record Pause(
+      String node, Map<String, Set<String>> before, Map<String, Set<String>> after) {}
+}

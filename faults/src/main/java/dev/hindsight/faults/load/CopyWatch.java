@@ -1,0 +1,80 @@
+package dev.hindsight.faults.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hindsight.faults.history.Copies;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Notes what gateways say of their serving copies. */
+public final class CopyWatch {
+  private static final Pattern METRIC = Pattern.compile("(?m)^hindsight_copy_(\\w+) (\\S+)");
+
+  private final Gateways gateways;
+  private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
+  private final AtomicLong rebuilds = new AtomicLong();
+  private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
+  private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
+
+  CopyWatch(Gateways gateways) {
+    this.gateways = gateways;
+  }
+
+  /** A gateway's count of builds starts again when it does, and its first copy replaces none. */
+  boolean look(int gateway) throws InterruptedException {
+    Gateways.Text reply = gateways.manage(gateway, "GET", "/metrics", "");
+    Map<String, Long> metrics = new HashMap<>();
+    for (Matcher metric = METRIC.matcher(reply.body()); metric.find(); ) {
+      metrics.put(metric.group(1), (long) Double.parseDouble(metric.group(2)));
+    }
+    if (reply.exchange().succeeded()) {
+      long now = Math.max(1, metrics.getOrDefault("builds_total", 0L));
+      Long before = builds.put(gateway, now);
+      rebuilds.addAndGet(Math.max(0, now - (before == null ? now : before)));
+      sizes.add(
+          new Copies.Size(
+              gateway,
+              reply.exchange().start(),
+              metrics.getOrDefault("bytes", Long.MAX_VALUE),
+              metrics.getOrDefault("limit_bytes", 0L)));
+    }
+    return true;
+  }
+
+  /** Notes the groups before and during a node's pause, as a gateway that is awake has them. */
+  public void around(String node, int witness, Transfers.Interruption pause)
+      throws IOException, InterruptedException {
+    Map<String, Set<String>> before = groups(witness);
+    pause.run();
+    pauses.add(new Copies.Pause(node, before, groups(witness)));
+  }
+
+  /** Empty if the gateway does not say. */
+  private Map<String, Set<String>> groups(int gateway) throws IOException, InterruptedException {
+    Map<String, Set<String>> holders = new HashMap<>();
+    for (int number = 1; ; number++) {
+      Gateways.Text reply = gateways.manage(gateway, "GET", "/copies/" + number, "");
+      if (!reply.exchange().succeeded()) {
+        return reply.exchange().status() == 404 ? holders : Map.of();
+      }
+      JsonNode group = new ObjectMapper().readTree(reply.body());
+      holders.put(
+          group.findValuesAsText("predicate").toString(),
+          group.path("holders").valueStream().map(JsonNode::asText).collect(Collectors.toSet()));
+    }
+  }
+
+  Copies finish(List<Integer> unread) {
+    return new Copies(rebuilds.get(), List.copyOf(sizes), List.copyOf(pauses), unread);
+  }
+}
