@@ -22,6 +22,7 @@ import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.LeaderCourier;
 import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -123,7 +124,12 @@ final class CopyCluster implements AutoCloseable {
             .with(new LayoutChange.AddStore("b", List.of(List.of("b"))));
     Network hub = networks.start("hub");
     keep(LedgerServer.start(
-            folder.resolve("ledger"), HUB, hub, layout, ReplicaServer.witnesses(hub)))
+            folder.resolve("ledger"),
+            HUB,
+            hub,
+            layout,
+            ReplicaServer.witnesses(hub),
+            new LeaderCourier(hub)))
         .ready()
         .join();
     for (String store : List.of("a", "b")) {

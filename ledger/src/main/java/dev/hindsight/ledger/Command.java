@@ -17,10 +17,12 @@ public sealed interface Command {
   record Holder(int shard, String node, long incarnation) {}
 
   /**
-   * Commits a staged write. Gives {@link Outcome.Committed}, {@link Outcome.Duplicate} or {@link
+   * Commits a write. Gives {@link Outcome.Committed}, {@link Outcome.Duplicate} or {@link
    * Outcome.Refused}. After a refusal for stale holders the same id may be sent with new ones.
    *
    * @param epoch of the layout by which the write was split and staged
+   * @param holders none for an {@linkplain #isUnstaged unstaged} write, which may also give {@link
+   *     Outcome.Delivered}
    * @param reads what must not have changed, for a conditional update
    * @param idempotencyKey the client's key, then optionally a space and a fingerprint of the
    *     request; or the empty string. A known key with another fingerprint is refused as {@code
@@ -43,6 +45,11 @@ public sealed interface Command {
         @Nullable ReadSet reads,
         String idempotencyKey) {
       this(record, epoch, holders, reads, idempotencyKey, List.of());
+    }
+
+    /** Whether no replica holds the write yet, and its record carries every shard's batch. */
+    public boolean isUnstaged() {
+      return holders.isEmpty() && record.carried().length > 0;
     }
   }
 

@@ -12,6 +12,9 @@ public sealed interface Outcome {
    */
   record Committed(long version, List<Long> previous) implements Outcome {}
 
+  /** The write has this version, and a majority of each of its shards has synced that. */
+  record Delivered(long version) implements Outcome {}
+
   /**
    * Another write with the same idempotency key has this version. This one will never commit.
    *

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.WriteId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A stretch of one shard's commits, as one ledger member knew them: true, but perhaps not the
@@ -11,9 +12,15 @@ import java.util.List;
  *     truncatedThrough}, and the replica must then copy a peer
  * @param lastCommit the shard's newest commit; the links stop short of it if there are many
  * @param floor see {@link #isOrphan}
+ * @param carried what the records carry of the first of these commits that no replica may hold
  */
 public record ShardCommits(
-    List<Link> links, long lastCommit, long truncatedThrough, long layoutEpoch, long floor) {
+    List<Link> links,
+    long lastCommit,
+    long truncatedThrough,
+    long layoutEpoch,
+    long floor,
+    Map<WriteId, byte[]> carried) {
   /** One commit of a shard, and the one before it. */
   public record Link(long version, long previous, WriteId id) {}
 

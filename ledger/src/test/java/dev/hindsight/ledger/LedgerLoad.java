@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
@@ -86,7 +87,12 @@ final class LedgerLoad {
           Relay.start(network, NAMES, new RelayTree(RELAYS));
         } else {
           LedgerServer.start(
-              Path.of(arguments[0], name), NAMES, network, Writes.LAYOUT, Writes.EMPTY_REPLICAS);
+              Path.of(arguments[0], name),
+              NAMES,
+              network,
+              Writes.LAYOUT,
+              Writes.EMPTY_REPLICAS,
+              Courier.NONE);
         }
       }
       // Ends with its parent, which holds the other end.

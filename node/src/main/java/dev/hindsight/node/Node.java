@@ -27,6 +27,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.LeaderCourier;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -198,7 +199,8 @@ public final class Node {
                 config.namesWith(Role.LEDGER),
                 network,
                 config.firstLayout(),
-                ReplicaServer.witnesses(network)));
+                ReplicaServer.witnesses(network),
+                new LeaderCourier(network)));
     waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 

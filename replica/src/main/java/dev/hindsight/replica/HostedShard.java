@@ -91,12 +91,16 @@ final class HostedShard {
   void fence() {
     Life current = life;
     if (current != null && current.replica().state() != Replica.State.JOINING) {
-      current
-          .replica()
-          .stop(new HindsightException(ErrorCode.NOT_READY, "the ledger is being rebuilt"));
-      while (life == current) {
-        Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(1));
-      }
+      end(current);
+    }
+  }
+
+  private void end(Life current) {
+    current
+        .replica()
+        .stop(new HindsightException(ErrorCode.NOT_READY, "the ledger is being rebuilt"));
+    while (life == current) {
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
   }
 
@@ -127,7 +131,12 @@ final class HostedShard {
       Life current = life;
       try {
         if (current != null) {
-          return Inventory.take(shard, current.disk(), survey);
+          Inventory inventory = Inventory.take(shard, current.disk(), survey);
+          if (survey.strays().stream().anyMatch(stray -> stray.shard() == shard)) {
+            // Only the next incarnation finds what was staged behind this one's back.
+            end(current);
+          }
+          return inventory;
         }
       } catch (HindsightException failure) {
         if (current == null || !current.replica().ended().isDone()) {

@@ -11,8 +11,11 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.ReplicaRequest.Stray;
+import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,16 +28,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
  * What one shard's folder holds, for rebuilding a ledger that has lost commits.
  *
+ * @param strays the siblings in its log that no replica of their own shards has applied
  * @param graphs with what follows, empty unless the contents were asked for
  * @param stagedGraphs those of the staged writes that were asked about
  */
 record Inventory(
     ReplicaReport report,
+    List<Stray> strays,
     FoundGraphs graphs,
     FoundGraphs stagedGraphs,
     Map<Term, Spread> predicates) {
@@ -64,6 +70,8 @@ record Inventory(
   /** Reads the whole log and, if asked, all data. It blocks. */
   static Inventory take(int shard, LocalShard disk, ReplicaRequest.Survey survey)
       throws IOException {
+    stageStrays(shard, disk, survey);
+    List<Stray> strays = new ArrayList<>();
     Set<WriteId> sought = new HashSet<>(survey.writes());
     List<Link> recent = new ArrayList<>();
     Deque<Command.UsedKey> keys = new ArrayDeque<>();
@@ -72,6 +80,7 @@ record Inventory(
         entry -> {
           entry.updateStaged(staged);
           if (entry instanceof LogEntry.Applied(Commit commit)) {
+            strays.addAll(straysOf(commit, survey.reached()));
             if (sought.contains(commit.link().id())) {
               recent.add(commit.link());
             }
@@ -88,6 +97,7 @@ record Inventory(
     Inventory inventory =
         new Inventory(
             new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
+            strays,
             new FoundGraphs(),
             new FoundGraphs(),
             new HashMap<>());
@@ -101,6 +111,29 @@ record Inventory(
       }
     }
     return inventory;
+  }
+
+  private static void stageStrays(int shard, LocalShard disk, ReplicaRequest.Survey survey) {
+    List<CompletableFuture<Void>> held =
+        survey.strays().stream()
+            .filter(stray -> stray.shard() == shard)
+            .map(stray -> disk.stage(stray.id(), stray.batch(), List.of()))
+            .toList();
+    if (!held.isEmpty()) {
+      Fiber.await(disk.sync());
+      held.forEach(Fiber::await);
+    }
+  }
+
+  /** A commit's batches for the shards that have not reached it. */
+  static List<Stray> straysOf(Commit commit, Map<Integer, Long> reached) {
+    List<ShardBatch> siblings = ShardBatch.decode(commit.batch().siblings());
+    long version = commit.link().version();
+    return siblings.stream()
+        .filter(sibling -> reached.getOrDefault(sibling.shard(), version) < version)
+        .filter(sibling -> !sibling.batch().hasFiles())
+        .map(sibling -> new Stray(sibling.shard(), commit.link().id(), sibling.batch()))
+        .toList();
   }
 
   /** Reads a view through, and closes it. */
@@ -138,7 +171,7 @@ record Inventory(
         .list(report.recent(), ReplicaRequest::encodeLink);
     out.list(report.staged(), (_, id) -> id.encode(out))
         .list(report.keys(), (_, key) -> key.encode(out));
-    graphs.encode(out);
+    graphs.encode(out.list(strays, (_, stray) -> stray.encode(out)));
     stagedGraphs.encode(out);
     out.number(predicates.size());
     predicates.forEach(
@@ -158,7 +191,12 @@ record Inventory(
             Set.copyOf(in.list(WriteId::decode)),
             in.list(Command.UsedKey::decode));
     Inventory inventory =
-        new Inventory(report, FoundGraphs.decode(in), FoundGraphs.decode(in), new HashMap<>());
+        new Inventory(
+            report,
+            in.list(Stray::decode),
+            FoundGraphs.decode(in),
+            FoundGraphs.decode(in),
+            new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
       inventory.predicates.put(
           in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in), in.number()));

@@ -18,11 +18,14 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.ReplicaRequest.Stray;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Rebuilds a ledger whose majority has lost its data, from the survivors and the replicas. */
@@ -83,8 +86,14 @@ public final class LedgerRebuild {
       }
     } while (layout != asked);
     admin.requireStopped(reports(answers).toList());
+    List<Stray> strays = strays(network, layout, absent);
     List<WriteId> staged =
-        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, List.of())))
+        reports(
+                survey(
+                    network,
+                    layout,
+                    absent,
+                    new ReplicaRequest.Survey(true, false, List.of(), Map.of(), strays)))
             .flatMap(report -> report.staged().stream())
             .distinct()
             .toList();
@@ -105,6 +114,31 @@ public final class LedgerRebuild {
         settings,
         absent.stores());
     return (long) staged.size() - committed.size();
+  }
+
+  /**
+   * Finds what a write that was not staged lacks to be whole. Once its shards have staged that, it
+   * is restored like any other.
+   */
+  private static List<Stray> strays(Network network, Layout layout, Absent absent) {
+    Map<Integer, Long> reached =
+        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, List.of())))
+            .collect(
+                Collectors.toMap(
+                    LedgerAdmin.ReplicaReport::shard,
+                    LedgerAdmin.ReplicaReport::applied,
+                    Math::max));
+    Set<Map.Entry<Integer, WriteId>> seen = new HashSet<>();
+    return survey(
+            network,
+            layout,
+            absent,
+            new ReplicaRequest.Survey(true, false, List.of(), reached, List.of()))
+        .stream()
+        .flatMap(answer -> answer.shards().stream())
+        .flatMap(shard -> shard.strays().stream())
+        .filter(stray -> seen.add(Map.entry(stray.shard(), stray.id())))
+        .toList();
   }
 
   private static List<Answer> survey(

@@ -30,10 +30,10 @@ sealed interface LogEntry {
     Encoder out = new Encoder(256);
     switch (this) {
       case Staged(WriteId id, WritePart batch) -> {
-        id.encode(out.number(3));
+        id.encode(out.number(5));
         batch.encode(out);
       }
-      case Applied(Commit commit) -> commit.encode(out.number(4));
+      case Applied(Commit commit) -> commit.encode(out.number(6));
       case Dropped(WriteId id) -> id.encode(out.number(2));
     }
     return out.toBytes();
@@ -45,8 +45,10 @@ sealed interface LogEntry {
       case 0 -> new Staged(WriteId.decode(in), WritePart.decode("", in));
       case 1 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decode("", in)));
       case 2 -> new Dropped(WriteId.decode(in));
-      case 3 -> new Staged(WriteId.decode(in), WritePart.decode(in));
-      case 4 -> new Applied(Commit.decode(in));
+      case 3 -> new Staged(WriteId.decode(in), WritePart.decodeAlone(in));
+      case 4 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAlone(in)));
+      case 5 -> new Staged(WriteId.decode(in), WritePart.decode(in));
+      case 6 -> new Applied(Commit.decode(in));
       default -> throw Decoder.malformed("unknown kind of log record");
     };
   }

@@ -4,20 +4,25 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a shard's commits in order, and fetches what is missing: links from the ledger, batches
- * and older history from peers, and a whole copy when the peers have forgotten that history.
+ * Applies a shard's commits in order, and fetches what is missing: links and unstaged batches from
+ * the ledger, other batches and older history from peers, and a whole copy when the peers have
+ * forgotten that history.
  *
  * <p>A gap is normally closed by a hint that is already on its way. So nothing is fetched for a
  * moment, unless someone is waiting. Every method runs on the replica's {@link Serial}.
@@ -215,7 +220,13 @@ final class ShardCatchUp {
       retryMillis = Math.min(LAST_RETRY_MILLIS, 2 * retryMillis);
     }
     advance(stuck);
-    if (stuck && backlog.isBehind() && mayWork() && !backlog.knowsNextLink()) {
+    if (!stuck || !backlog.isBehind() || !mayWork()) {
+      return;
+    }
+    if (backlog.knowsNextLink()) {
+      // If the write was not staged, only the ledger's members may have its batch.
+      askLedger(0, true);
+    } else {
       // Whoever was asked first may be paused.
       askLedger(LEDGER_WAIT_MILLIS, true);
       askPeer();
@@ -241,13 +252,18 @@ final class ShardCatchUp {
           boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
           backlog.heardOf(state.lastCommit());
-          state.links().forEach(link -> backlog.learn(link, null));
+          state.links().forEach(link -> backlog.learn(link, carriedBatch(state, link)));
           advance(urgent && news);
           if (!stopped) {
             backlog.dropOrphans(state);
           }
         },
         _ -> askingLedger &= !urgent);
+  }
+
+  private @Nullable WritePart carriedBatch(ShardCommits state, ShardCommits.Link link) {
+    byte[] carried = state.carried().get(link.id());
+    return carried == null ? null : ShardBatch.partOf(shardId, ShardBatch.decode(carried));
   }
 
   private String nextPeer() {

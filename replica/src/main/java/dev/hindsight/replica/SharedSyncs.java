@@ -11,6 +11,12 @@ import java.util.concurrent.CompletableFuture;
 final class SharedSyncs {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** The commits of one Raft entry come from their gateways within about this time. */
+  private static final long GATHERING_MILLIS = 3;
+
+  /** Shorter than the time between entries, so that it does not add to each one's wait. */
+  private static final long BEAT_MILLIS = ReplicaRequest.PATIENCE_MILLIS - 2;
+
   private final ShardDisk disk;
   private final Timers timers;
   private final Serial serial;
@@ -36,9 +42,15 @@ final class SharedSyncs {
     by(patient ? lastMillis + ReplicaRequest.PATIENCE_MILLIS : Long.MIN_VALUE);
   }
 
-  /** A patient commit is synced with the next batch, unless none comes in time. */
+  /**
+   * A patient commit waits a moment for the others of its Raft entry, and on a busy shard for the
+   * beat.
+   */
   void forCommit(boolean patient) {
-    by(patient ? timers.nowMillis() + ReplicaRequest.PATIENCE_MILLIS : Long.MIN_VALUE);
+    by(
+        patient
+            ? Math.max(timers.nowMillis() + GATHERING_MILLIS, lastMillis + BEAT_MILLIS)
+            : Long.MIN_VALUE);
   }
 
   private void by(long millis) {

@@ -5,27 +5,40 @@ import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.LedgerServer;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.LeaderCourier;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -91,6 +104,56 @@ class LedgerRebuildTest {
     }
   }
 
+  @Test
+  void anUnstagedWriteThatOneShardAppliedComesBackWhole() {
+    Layout layout = FIRST_LAYOUT.with(new LayoutChange.AddStore("right", List.of(List.of("b"))));
+    try (networks) {
+      try (LedgerServer _ = ledger("lost");
+          ReplicaServer a = replica("a");
+          ReplicaServer b = replica("b", true)) {
+        await(a::ready);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        ledger.amend(new LayoutChange.AddStore("right", List.of(List.of("b")))).join();
+        await(() -> !b.status().isEmpty() && b.ready());
+        networks.stop("b");
+        CommitRecordBuilder record = CommitRecord.builder();
+        List<ShardBatch> batches = new ArrayList<>();
+        for (Shard shard : layout.shards()) {
+          List<Quad> quads = quads(shard.id() == 0 ? LocalCluster.LEFT : GRAPH, 0, 3);
+          quads.forEach(quad -> record.insert(shard, quad));
+          Encoder change = new Encoder();
+          ShardChange.of(List.of(), List.of(), quads).encode(change);
+          batches.add(
+              new ShardBatch(
+                  shard.id(), new WritePart(change.toBytes(), List.of(), List.of(), "")));
+        }
+        CommitRecord whole =
+            record.build(new WriteId(1, 1, 1)).carrying(ShardBatch.encode(batches));
+        assertInstanceOf(
+            Outcome.Committed.class,
+            ledger.submit(new Command.Commit(whole, layout.epoch(), List.of(), null, "")).join());
+        await(() -> a.status().getFirst().appliedVersion() == 2);
+        assertEquals(0, b.status().getFirst().appliedVersion());
+      }
+      try (LedgerServer _ = ledger("empty");
+          ReplicaServer a = replica("a");
+          ReplicaServer b = replica("b")) {
+        await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
+
+        assertEquals(
+            0,
+            LedgerRebuild.run(
+                gateway, MEMBERS, FIRST_LAYOUT, LedgerRebuild.Absent.NONE, List.of()));
+
+        Catalog catalog = RemoteLedger.connect(gateway, MEMBERS).snapshot().join();
+        assertEquals(1, catalog.home(GRAPH));
+        await(() -> a.ready() && !b.status().isEmpty() && b.ready());
+        assertEquals(3, count(a, 0, catalog));
+        assertEquals(3, count(b, 1, catalog));
+      }
+    }
+  }
+
   private static long count(ReplicaServer replica, int shard, Catalog catalog) {
     try (ShardView view =
         replica.open(shard, catalog.version(), catalog.lastCommit(shard)).join()) {
@@ -128,7 +191,8 @@ class LedgerRebuildTest {
         MEMBERS,
         network,
         FIRST_LAYOUT,
-        ReplicaServer.witnesses(network));
+        ReplicaServer.witnesses(network),
+        new LeaderCourier(network));
   }
 
   private Writer writer(Network network) {

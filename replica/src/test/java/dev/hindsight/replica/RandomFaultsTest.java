@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.replica.SimulatedCluster.Route;
 import dev.hindsight.replica.SimulatedCluster.Rule;
 import dev.hindsight.replica.SimulatedDisk.Platter;
 import java.util.HashMap;
@@ -10,20 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random writes, reads and faults within the fault model. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
   private static final int STEPS = 400;
 
-  @Test
-  void noOrderOfFaultsBreaksAPromise() {
+  @ParameterizedTest
+  @CsvSource({"STAGED, 300", "FROM_GATEWAY, 100", "FROM_LEADER, 100"})
+  void noOrderOfFaultsBreaksAPromise(Route route, int usualSeeds) {
     long acknowledged = 0;
     long reads = 0;
     long copies = 0;
-    int seeds = Integer.getInteger("seeds", 300);
+    long unstaged = 0;
+    long deliveries = 0;
+    int seeds = Integer.getInteger("seeds", usualSeeds);
     for (long seed = 0; seed < seeds; seed++) {
-      SimulatedCluster cluster = new Storm(seed).run();
+      SimulatedCluster cluster = new Storm(seed, route).run();
       assertEquals(List.of(), cluster.violations(), "seed " + seed);
 
       CompletableFuture<Long> afterwards = cluster.write("g0", 0, 1);
@@ -32,7 +37,11 @@ class RandomFaultsTest {
       acknowledged += cluster.ledger.latest().version();
       reads += cluster.answeredReads;
       copies += cluster.copies;
+      unstaged += cluster.unstagedCommits;
+      deliveries += cluster.deliveries;
     }
+    assertEquals(route != Route.STAGED, unstaged > 5L * seeds, unstaged + " unstaged commits");
+    assertEquals(route == Route.FROM_LEADER, deliveries > 2L * seeds, deliveries + " deliveries");
     assertTrue(
         acknowledged > 20L * seeds && reads > 20L * seeds && copies > seeds / 4,
         "too little happened: %d commits, %d reads, %d copies"
@@ -48,8 +57,8 @@ class RandomFaultsTest {
     /** By shard, the voter that has lost data and not yet caught up. */
     private final Map<Integer, String> failed = new HashMap<>();
 
-    Storm(long seed) {
-      cluster = new SimulatedCluster(seed, Rule.NONE);
+    Storm(long seed, Route route) {
+      cluster = new SimulatedCluster(seed, Rule.NONE, route);
       simulator = cluster.simulator;
       random = simulator.random;
       simulator.slowShare = random.nextDouble(0.08);

@@ -18,11 +18,13 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.replica.Simulator.Host;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Committer;
+import dev.hindsight.writer.LeaderCourier;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.WritePart;
@@ -52,6 +54,13 @@ final class SimulatedCluster {
     HANDING_OVER_WHILE_RECOVERING
   }
 
+  /** How a busy gateway's writes reach their replicas. */
+  enum Route {
+    STAGED,
+    FROM_GATEWAY,
+    FROM_LEADER
+  }
+
   static final List<List<String>> VOTERS = List.of(List.of("a", "b", "c"), List.of("x", "y", "z"));
   static final List<String> NODES = List.of("a", "b", "c", "f", "x", "y", "z");
   static final String LEDGER = "ledger";
@@ -75,11 +84,21 @@ final class SimulatedCluster {
   long commitDelayMillis;
   int answeredReads;
   int copies;
+  int unstagedCommits;
+  int deliveries;
+
   private final Rule without;
+  private final Route route;
   private final Map<String, Committer> gateways = new HashMap<>();
+  private final Courier courier;
   private final Map<String, Holder> lives = new HashMap<>();
 
   SimulatedCluster(long seed, Rule without) {
+    this(seed, without, Route.STAGED);
+  }
+
+  SimulatedCluster(long seed, Rule without, Route route) {
+    this.route = route;
     this.without = without;
     simulator = new Simulator(seed);
     ledger =
@@ -88,7 +107,9 @@ final class SimulatedCluster {
                 .with(new LayoutChange.AddStore("s0", List.of(VOTERS.get(0))))
                 .with(new LayoutChange.AddStore("s1", List.of(VOTERS.get(1))))
                 .with(new LayoutChange.AddFollower(0, "f")));
-    every(simulator.boot(LEDGER), () -> ledger.submit(new Command.Tick()));
+    Host leader = simulator.boot(LEDGER);
+    courier = new LeaderCourier(new Wire(leader), leader, NODES.size());
+    every(leader, () -> ledger.submit(new Command.Tick()));
     NODES.forEach(name -> nodes.put(name, new Node()));
     NODES.forEach(this::start);
     startGateway("g0");
@@ -112,7 +133,13 @@ final class SimulatedCluster {
   void startGateway(String name) {
     Host host = simulator.boot(name);
     gateways.put(
-        name, new Committer(new Wire(host), new Remote(host), host, simulator.random.nextLong()));
+        name,
+        new Committer(
+            new Wire(host),
+            new Remote(host),
+            _ -> route != Route.STAGED,
+            host,
+            simulator.random.nextLong()));
   }
 
   void start(String name) {
@@ -316,6 +343,17 @@ final class SimulatedCluster {
     }
     if (without == Rule.TRUNCATION_AFTER_APPLY && outcome instanceof Outcome.Committed done) {
       lives.values().forEach(life -> ledger.submit(new Command.Applied(life, done.version())));
+    }
+    if (command instanceof Command.Commit commit
+        && commit.isUnstaged()
+        && outcome instanceof Outcome.Committed done) {
+      unstagedCommits++;
+      if (route == Route.FROM_LEADER) {
+        return courier
+            .deliver(ledger.latest().layout(), List.of(new Courier.Parcel(commit.record(), done)))
+            .getFirst()
+            .whenComplete((answer, _) -> deliveries += answer instanceof Outcome.Delivered ? 1 : 0);
+      }
     }
     return CompletableFuture.completedFuture(outcome);
   }

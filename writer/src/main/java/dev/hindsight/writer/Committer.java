@@ -11,6 +11,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *   ^         |         |  \--> no answer --> abort --> committed | not applied | unknown
  *   +---------+---------+  no majority, stale holders, stale epoch, moved graph
  * </pre>
+ *
+ * <p>While the process is busy, a small write's first round skips the staging: its record carries
+ * all of it, and the ledger's leader may announce and confirm it too.
  *
  * <p>Each round has an id of its own, and the next begins only when the last one's id is certain
  * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
@@ -56,17 +60,15 @@ public final class Committer {
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
   private final Laggards laggards = new Laggards();
+  private final AnsweringShards answering = new AnsweringShards();
   private final WritePacing patience;
   private final WritesInFlight admission = new WritesInFlight();
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile long refreshedMillis;
 
   /** The origin must be random. */
-  public Committer(Network network, LedgerClient ledger, Timers timers, long origin) {
-    this(network, ledger, CopyHolders.NONE, timers, origin);
-  }
-
-  Committer(Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
+  public Committer(
+      Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
     this.copies = copies;
     this.network = network;
     this.ledger = ledger;
@@ -78,9 +80,12 @@ public final class Committer {
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
+    boolean busy = patience.isBusy(timers.nowMillis());
     boolean patient = patience.enter(timers.nowMillis());
-    CompletableFuture<Long> result =
-        start(new Attempt(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient));
+    Attempt attempt =
+        new Attempt(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run, patient);
+    attempt.maySkipStaging = busy;
+    CompletableFuture<Long> result = start(attempt);
     result.whenComplete((_, _) -> patience.leave(timers.nowMillis()));
     return result;
   }
@@ -182,8 +187,22 @@ public final class Committer {
             ErrorCode.WRITE_NOT_APPLIED, "the write was not applied: " + told.getMessage(), cause);
   }
 
-  /** One id of a write, once it is staged. */
-  private record Round(Staging staging, Layout layout, Command.Commit command) {}
+  /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
+  private record Round(@Nullable Staging staging, Layout layout, Command.Commit command) {
+    void announce(Network network, Outcome.Committed commit) {
+      if (staging == null) {
+        LeaderCourier.announce(network, layout, new Courier.Parcel(command.record(), commit));
+      } else {
+        staging.announce(commit);
+      }
+    }
+
+    void discard() {
+      if (staging != null) {
+        staging.discard();
+      }
+    }
+  }
 
   /** One write. Its steps follow one another, so it needs no lock. */
   private final class Attempt {
@@ -196,6 +215,7 @@ public final class Committer {
     private final long patienceMillis;
     private final boolean patient;
     private long lastOfferMillis;
+    private boolean maySkipStaging;
     private boolean admitted;
     private int rounds;
 
@@ -255,19 +275,11 @@ public final class Committer {
     void begin(Catalog catalog, boolean fresh) {
       WriteId id = new WriteId(catalog.version(), origin, sequence.incrementAndGet());
       SplitWrite split;
-      Staging staging;
       try {
         split = new SplitWrite(catalog, write);
         addition.accept(split);
-        staging =
-            new Staging(
-                network,
-                timers,
-                laggards,
-                split,
-                id,
-                new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
-        admit(catalog.layout(), staging.stores());
+
+        admit(catalog.layout(), split.stores());
       } catch (RuntimeException failure) {
         if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
           refresh();
@@ -278,6 +290,25 @@ public final class Committer {
       }
 
       List<ShardBatch> carried = split.carried(copies);
+      if (maySkipStaging
+          && rounds == 0
+          && split.fitsInRecord(carried)
+          && answering.relyOn(split.shards(), timers.nowMillis())) {
+        submit(new Round(null, split.layout(), command(split, id, carried, List.of())));
+      } else {
+        stage(split, id, carried);
+      }
+    }
+
+    private void stage(SplitWrite split, WriteId id, List<ShardBatch> carried) {
+      Staging staging =
+          new Staging(
+              network,
+              timers,
+              laggards,
+              split,
+              id,
+              new Majorities.Limits(deadlineMillis, answerMillis, isPatientBeforeCommit()));
       CompletableFuture<List<Holder>> staged = staging.start();
       if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
         CompletableFuture<?> expected = copies.expect(carried);
@@ -332,7 +363,7 @@ public final class Committer {
                 HindsightException cause = HindsightException.of(failure);
                 if (cause.code() == ErrorCode.LEDGER_UNREACHABLE
                     || cause.code() == ErrorCode.OVERLOADED) {
-                  round.staging.discard();
+                  round.discard();
                   giveUp(cause);
                 } else {
                   settle(round, cause);
@@ -357,27 +388,23 @@ public final class Committer {
     }
 
     private void conclude(Round round, Outcome outcome) {
-      Staging staging = round.staging;
+      int[] shards = round.command.record().shards();
       switch (outcome) {
+        case Outcome.Delivered(long version) ->
+            endWith(shards, CompletableFuture.completedFuture(version));
         case Outcome.Committed commit -> {
           try {
-            staging.announce(commit);
+            round.announce(network, commit);
           } finally {
-            endWith(
-                confirm(
-                    commit.version(),
-                    round.command.record().shards(),
-                    round.layout,
-                    answerMillis,
-                    patient));
+            endWith(shards, confirm(commit.version(), shards, round.layout, answerMillis, patient));
           }
         }
         case Outcome.Duplicate first -> {
-          staging.discard();
+          round.discard();
           endWith(confirm(first));
         }
         case Outcome.Refused(Outcome.Reason reason, String message) -> {
-          staging.discard();
+          round.discard();
           switch (reason) {
             case READ_CHANGED -> giveUp(new HindsightException(ErrorCode.CONFLICT, message));
             case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
@@ -417,6 +444,15 @@ public final class Committer {
                   giveUp(cause);
                 }
               });
+    }
+
+    private void endWith(int[] shards, CompletableFuture<Long> confirmed) {
+      endWith(
+          confirmed.thenApply(
+              version -> {
+                answering.confirmed(shards, timers.nowMillis());
+                return version;
+              }));
     }
 
     private void endWith(CompletableFuture<Long> confirmed) {

@@ -1,13 +1,11 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Majorities.Vote;
-import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,16 +72,12 @@ final class Confirmation {
   private void ask(Layout layout) {
     List<Vote> votes = new ArrayList<>(shards.length);
     for (int id : shards) {
-      Shard shard = layout.shard(id);
-      votes.add(
-          new Vote(
-              shard,
-              laggards.order(shard),
-              shard.majority(),
-              new ReplicaRequest.Confirm(version, limits.patient())));
+      votes.add(Vote.toConfirm(layout.shard(id), laggards, version, limits.patient()));
     }
-    new Majorities(network, timers, layout, votes, limits)
+    Majorities majorities = new Majorities(network, timers, layout, votes, limits);
+    majorities
         .start(laggards.patienceMillis() + EXTRA_PATIENCE_MILLIS)
+        .thenRun(() -> majorities.overtaken().forEach(laggards::note))
         .thenRun(() -> result.complete(version))
         .exceptionally(this::retry);
   }

@@ -7,18 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The gateways that keep serving copies, as a writer sees them. */
 public interface CopyHolders {
-  CopyHolders NONE =
-      new CopyHolders() {
-        @Override
-        public boolean mayCopy(Store store) {
-          return false;
-        }
-
-        @Override
-        public CompletableFuture<?> expect(List<ShardBatch> load) {
-          return CompletableFuture.completedFuture(null);
-        }
-      };
+  CopyHolders NONE = _ -> false;
 
   /** Whether a store's data may leave its replicas, other than in answers. */
   boolean mayCopy(Store store);
@@ -27,5 +16,7 @@ public interface CopyHolders {
    * Lets holders take in a load's files before it commits. The future completes within a bounded
    * time, and never fails.
    */
-  CompletableFuture<?> expect(List<ShardBatch> load);
+  default CompletableFuture<?> expect(List<ShardBatch> load) {
+    return CompletableFuture.completedFuture(null);
+  }
 }

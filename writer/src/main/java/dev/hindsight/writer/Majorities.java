@@ -48,6 +48,15 @@ final class Majorities {
       Arrays.setAll(answers, voter -> voter < askedFirst ? Answer.AWAITED : Answer.SPARE);
     }
 
+    /** Asks a majority to apply and sync a commit. */
+    static Vote toConfirm(Shard shard, Laggards laggards, long version, boolean patient) {
+      return new Vote(
+          shard,
+          laggards.order(shard),
+          shard.majority(),
+          new ReplicaRequest.Confirm(version, patient));
+    }
+
     private int count(Answer wanted) {
       int count = 0;
       for (Answer answer : answers) {
@@ -96,6 +105,19 @@ final class Majorities {
             () -> votes.forEach(this::askSpares));
     reached.whenComplete((_, _) -> cancel.run());
     return reached;
+  }
+
+  /** The voters that a spare has overtaken. When all are slow, another would do no better. */
+  synchronized List<String> overtaken() {
+    List<String> late = new ArrayList<>();
+    for (Vote vote : votes) {
+      for (int voter = 0; voter < vote.shard.majority(); voter++) {
+        if (vote.answers[voter] != Answer.DONE) {
+          late.add(vote.voters.get(voter));
+        }
+      }
+    }
+    return late;
   }
 
   synchronized Answer answer(Vote vote, int voter) {

@@ -36,6 +36,9 @@ final class SplitWrite {
   /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
   private static final int MOST_CARRIED_BYTES = 64 << 10;
 
+  /** Every shard of an unstaged write logs all of it, and this bounds the sum. */
+  private static final int MOST_UNSTAGED_BYTES = 64 << 10;
+
   /** A shard, as placed in that catalog, and its batch. See {@link ReplicaRequest.Stage}. */
   record Part(Shard shard, WritePart batch, long buildsOn) {}
 
@@ -218,6 +221,33 @@ final class SplitWrite {
       }
     }
     return bytes <= MOST_CARRIED_BYTES ? carried : List.of();
+  }
+
+  /**
+   * Whether these batches are the whole write, and it could do without staging. A conditional write
+   * cannot: see {@link ReplicaRequest.Stage}.
+   */
+  boolean fitsInRecord(List<ShardBatch> carried) {
+    return !conditional
+        && !carried.isEmpty()
+        && carried.size() == drafts.size()
+        && drafts.values().stream().noneMatch(draft -> draft.bulk)
+        && carried.stream().noneMatch(part -> part.batch().hasFiles())
+        && carried.stream().mapToLong(part -> part.batch().change().length).sum() * carried.size()
+            <= MOST_UNSTAGED_BYTES;
+  }
+
+  int[] shards() {
+    return drafts.keySet().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** The mask of the stores that the write touches. */
+  long stores() {
+    long stores = 0;
+    for (int shard : drafts.keySet()) {
+      stores |= 1L << layout.shard(shard).store();
+    }
+    return stores;
   }
 
   CommitRecord record(WriteId id) {

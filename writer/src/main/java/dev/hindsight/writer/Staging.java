@@ -54,15 +54,6 @@ final class Staging {
     majorities = new Majorities(network, timers, write.layout(), votes, limits);
   }
 
-  /** The mask of the stores that the write touches. */
-  long stores() {
-    long stores = 0;
-    for (Part part : parts) {
-      stores |= 1L << part.shard().store();
-    }
-    return stores;
-  }
-
   /** Completes once a majority of every shard holds its batch, or fails once one cannot. */
   CompletableFuture<List<Holder>> start() {
     long beganMillis = timers.nowMillis();
@@ -71,21 +62,11 @@ final class Staging {
         .thenApply(
             holders -> {
               laggards.staged(timers.nowMillis() - beganMillis);
-              noteLaggards();
+              if (parts.stream().noneMatch(part -> part.batch().hasFiles())) {
+                majorities.overtaken().forEach(laggards::note);
+              }
               return holders;
             });
-  }
-
-  /** Only voters that a spare has overtaken: when all are slow, another would do no better. */
-  private void noteLaggards() {
-    for (int i = 0; i < votes.size(); i++) {
-      Vote vote = votes.get(i);
-      for (int voter = 0; voter < vote.shard.majority(); voter++) {
-        if (majorities.answer(vote, voter) != Answer.DONE && !parts.get(i).batch().hasFiles()) {
-          laggards.note(vote.voters.get(voter));
-        }
-      }
-    }
   }
 
   /** Tells every replica of the commit, with the batch for those that may lack it. */

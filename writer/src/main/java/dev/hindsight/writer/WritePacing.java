@@ -29,6 +29,7 @@ final class WritePacing {
   private long periodBeganMillis;
   private long changedMillis;
   private long writeMillis;
+  private boolean overlap;
   private boolean patient;
 
   /**
@@ -39,6 +40,11 @@ final class WritePacing {
     this.amongMany = amongMany;
     periodBeganMillis = nowMillis;
     changedMillis = nowMillis;
+  }
+
+  /** Whether writes overlap, and the last was a moment ago. Ask before the next one enters. */
+  synchronized boolean isBusy(long nowMillis) {
+    return overlap && nowMillis - changedMillis < PERIOD_MILLIS;
   }
 
   /** Notes a write, and says whether it may wait. */
@@ -61,7 +67,7 @@ final class WritePacing {
       return;
     }
     double mean = (double) writeMillis / elapsedMillis;
-    boolean overlap = amongMany || Arrays.stream(peaks).max().orElseThrow() > 1;
+    overlap = amongMany || Arrays.stream(peaks).max().orElseThrow() > 1;
     patient = mean >= CROWD || (overlap && mean <= SHARE_OF_PEAK * peaks[period]);
     for (long left = Math.min(PERIODS, elapsedMillis / PERIOD_MILLIS); left > 0; left--) {
       period = (period + 1) % PERIODS;

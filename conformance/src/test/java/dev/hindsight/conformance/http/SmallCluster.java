@@ -22,6 +22,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.LeaderCourier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -60,7 +61,12 @@ final class SmallCluster implements AutoCloseable {
     this.folder = folder;
     Network hub = networks.start("hub");
     keep(LedgerServer.start(
-            folder.resolve("ledger"), HUB, hub, LAYOUT, ReplicaServer.witnesses(hub)))
+            folder.resolve("ledger"),
+            HUB,
+            hub,
+            LAYOUT,
+            ReplicaServer.witnesses(hub),
+            new LeaderCourier(hub)))
         .ready()
         .join();
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();

@@ -39,6 +39,7 @@ public final class LedgerServer implements AutoCloseable {
   private final MemberFolder folder;
   private final Layout firstLayout;
   private final Witnesses witnesses;
+  private final Courier courier;
   private final long entriesPerSnapshot;
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final AtomicReference<Member.@Nullable Waiver> waiver = new AtomicReference<>();
@@ -52,7 +53,9 @@ public final class LedgerServer implements AutoCloseable {
       MemberFolder folder,
       Layout firstLayout,
       Witnesses witnesses,
+      Courier courier,
       long entriesPerSnapshot) {
+    this.courier = courier;
     this.witnesses = witnesses;
     this.members = members;
     this.folder = folder;
@@ -67,13 +70,19 @@ public final class LedgerServer implements AutoCloseable {
    * @param firstLayout used only by a ledger that has never run
    */
   public static LedgerServer start(
-      Path folder, List<String> members, Network network, Layout firstLayout, Witnesses witnesses) {
+      Path folder,
+      List<String> members,
+      Network network,
+      Layout firstLayout,
+      Witnesses witnesses,
+      Courier courier) {
     return start(
         folder,
         members,
         network,
         firstLayout,
         witnesses,
+        courier,
         RaftSettings.ENTRIES_PER_SNAPSHOT,
         MemberFolder.Room.OF_DISK);
   }
@@ -84,6 +93,7 @@ public final class LedgerServer implements AutoCloseable {
       Network network,
       Layout firstLayout,
       Witnesses witnesses,
+      Courier courier,
       long entriesPerSnapshot,
       MemberFolder.Room room) {
     if (!members.contains(network.self())) {
@@ -97,6 +107,7 @@ public final class LedgerServer implements AutoCloseable {
               new MemberFolder(folder, room),
               firstLayout,
               witnesses,
+              courier,
               entriesPerSnapshot);
       network.serve(Service.LEDGER, server::handle);
       server.thread.start();
@@ -166,7 +177,8 @@ public final class LedgerServer implements AutoCloseable {
     for (int failures = 0; ; ) {
       boolean wasWritable = folder.isWritable();
       try {
-        return new Member(members, folder, firstLayout, witnesses, granted, entriesPerSnapshot);
+        return new Member(
+            members, folder, firstLayout, witnesses, courier, granted, entriesPerSnapshot);
       } catch (IOException | RuntimeException failure) {
         if (!wasWritable
             || !folder.isWritable()

@@ -98,6 +98,7 @@ final class Member implements AutoCloseable {
       MemberFolder folder,
       Layout firstLayout,
       Witnesses witnesses,
+      Courier courier,
       @Nullable Waiver waiver,
       long entriesPerSnapshot)
       throws IOException {
@@ -137,7 +138,7 @@ final class Member implements AutoCloseable {
       throw failure;
     }
     receiver = new RaftReceiver(server, folder, gate, this::status);
-    proposer = new Proposer(raft, members, machine.feed());
+    proposer = new Proposer(raft, members, machine, courier);
     watch = new LeaderWatch(raft, members, gate, receiver);
     sender.follow(watch);
   }
@@ -197,8 +198,7 @@ final class Member implements AutoCloseable {
     }
     return commands.isEmpty()
         ? CompletableFuture.completedFuture(new byte[0])
-        : proposer.propose(
-            Arrays.copyOfRange(request, 1, request.length), commands.size(), patient);
+        : proposer.propose(Arrays.copyOfRange(request, 1, request.length), commands, patient);
   }
 
   private static boolean isBarrier(List<Command> commands) {
@@ -334,7 +334,8 @@ final class Member implements AutoCloseable {
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {
       tickedNanos = nowNanos;
-      proposer.propose(Codec.command(new Encoder(), new Command.Tick()).toBytes(), 1, true);
+      Command tick = new Command.Tick();
+      proposer.propose(Codec.command(new Encoder(), tick).toBytes(), List.of(tick), true);
     }
   }
 

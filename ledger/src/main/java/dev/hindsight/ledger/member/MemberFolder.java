@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
@@ -30,17 +31,17 @@ import org.apache.ratis.util.FileUtils;
  * What a member keeps on disk.
  *
  * <pre>
- * raft-2/    Ratis' log and snapshots. The number is the format of the commands in the log
+ * raft-3/    Ratis' log and snapshots. The number is the format of the commands in the log
  * damaged/   a folder that would not open, kept until the member has caught up without it
  * lock       held while a process uses the folder
  * </pre>
  *
- * <p>A snapshot is a {@link SealedFile}. Format 2 only adds kinds of commands, so a folder of
- * format 1 is renamed. A program that knows only format 1 then refuses it, and does not take it for
- * damaged.
+ * <p>A snapshot is a {@link SealedFile}. Each format only adds to the commands and to the end of a
+ * snapshot, so a folder of an earlier one is renamed. An earlier program then refuses it, and does
+ * not take it for damaged.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", 1);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
@@ -65,12 +66,15 @@ final class MemberFolder implements AutoCloseable {
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
     Folders.create(folder);
-    Path earlier = folder.resolve("raft-1");
+    List<Path> readable =
+        IntStream.rangeClosed(1, FORMAT)
+            .mapToObj(format -> folder.resolve("raft-" + format))
+            .toList();
     List<Path> found =
         Folders.list(folder).stream()
             .filter(entry -> entry.getFileName().toString().matches("raft-\\d+"))
             .toList();
-    if (found.size() > 1 || !List.of(earlier, raft).containsAll(found)) {
+    if (found.size() > 1 || !readable.containsAll(found)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
           "found %s, but this program reads one ledger, of format 1 to %d"
@@ -84,8 +88,8 @@ final class MemberFolder implements AutoCloseable {
       throw new HindsightException(
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
     }
-    if (Files.exists(earlier)) {
-      Files.move(earlier, raft, StandardCopyOption.ATOMIC_MOVE);
+    if (!found.isEmpty() && !found.contains(raft)) {
+      Files.move(found.getFirst(), raft, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
     }
   }

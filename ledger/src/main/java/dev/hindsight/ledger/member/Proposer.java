@@ -5,19 +5,24 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.UsualTime;
-import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Receipt;
+import dev.hindsight.ledger.state.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,7 +54,7 @@ final class Proposer implements AutoCloseable {
   private static final long MAX_PACE_NANOS = 8_000_000;
 
   /** While only patient commands wait, entries are this far apart. */
-  private static final long PATIENT_PACE_NANOS = 25_000_000;
+  private static final long PATIENT_PACE_NANOS = 20_000_000;
 
   /** So many commands pay for an entry, so the next waits no longer than they take to come. */
   private static final int ENOUGH_COMMANDS = 32;
@@ -62,8 +67,16 @@ final class Proposer implements AutoCloseable {
 
   private static final long MAX_FAR_PACE_NANOS = 30_000_000;
 
-  /** A bunch of so many commands, end to end. */
-  private record Waiting(byte[] commands, int count, CompletableFuture<byte[]> receipts) {}
+  /** A bunch of commands, end to end, and the loop that read it. */
+  private record Waiting(
+      byte[] commands,
+      List<Command> decoded,
+      ScheduledExecutorService loop,
+      CompletableFuture<byte[]> receipts) {
+    int count() {
+      return decoded.size();
+    }
+  }
 
   private final BlockingQueue<Waiting> queue = new LinkedBlockingQueue<>(MAX_QUEUED_BUNCHES);
 
@@ -75,24 +88,27 @@ final class Proposer implements AutoCloseable {
   private final UsualTime roundTrip = new UsualTime(0);
   private final RaftServer.Division raft;
   private final MemberCalls members;
-  private final Feed feed;
+  private final RaftMachine machine;
+  private final Courier courier;
   private final Thread thread =
       Thread.ofPlatform().name("ledger-proposer").daemon().unstarted(this::run);
   private volatile boolean closed;
   private long callId;
 
-  Proposer(RaftServer.Division raft, MemberCalls members, Feed feed) {
+  Proposer(RaftServer.Division raft, MemberCalls members, RaftMachine machine, Courier courier) {
     this.raft = raft;
     this.members = members;
-    this.feed = feed;
+    this.machine = machine;
+    this.courier = courier;
     thread.start();
   }
 
   /**
    * Takes encoded commands, which go into one entry, and gives an encoded {@link Receipt} for each.
    */
-  CompletableFuture<byte[]> propose(byte[] commands, int count, boolean patient) {
-    Waiting waiting = new Waiting(commands, count, new CompletableFuture<>());
+  CompletableFuture<byte[]> propose(byte[] commands, List<Command> decoded, boolean patient) {
+    Waiting waiting =
+        new Waiting(commands, decoded, LoopTimers.current(), new CompletableFuture<>());
     if (queuedBytes.addAndGet(commands.length) > MAX_QUEUED_BYTES || !queue.offer(waiting)) {
       queuedBytes.addAndGet(-commands.length);
       waiting.receipts.completeExceptionally(
@@ -173,23 +189,53 @@ final class Proposer implements AutoCloseable {
       throw reply.getException();
     }
     Decoder results = new Decoder(reply.getMessage().getContent().toByteArray());
-    News news = feed.after(results.number());
-    List<byte[]> outcomes = results.list(Decoder::bytes);
-    spread(news)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                fail(batch, "no majority has heard of the commit");
-                return;
-              }
-              int from = 0;
-              for (Waiting waiting : batch) {
-                waiting.receipts.complete(
-                    Receipt.toBytes(
-                        reply.getLogIndex(), outcomes.subList(from, from + waiting.count)));
-                from += waiting.count;
-              }
-            });
+    News news = machine.feed().after(results.number());
+    List<Outcome> outcomes = results.list(in -> Codec.outcome(new Decoder(in.bytes())));
+    LoopTimers.run(batch.getFirst().loop, () -> answer(batch, reply.getLogIndex(), news, outcomes));
+  }
+
+  /** On a loop, so that all that the courier sends to one node leaves in one packet. */
+  private void answer(List<Waiting> batch, long index, News news, List<Outcome> outcomes) {
+    CompletableFuture<Boolean> known = spread(news);
+    List<CompletableFuture<Outcome>> delivered =
+        deliver(batch.stream().flatMap(waiting -> waiting.decoded.stream()).toList(), outcomes);
+    int from = 0;
+    for (Waiting waiting : batch) {
+      List<CompletableFuture<Outcome>> own = delivered.subList(from, from + waiting.count());
+      from += waiting.count();
+      known
+          .thenCompose(_ -> CompletableFuture.allOf(own.toArray(CompletableFuture<?>[]::new)))
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  waiting.receipts.complete(Receipt.toBytes(index, own));
+                } else {
+                  fail(List.of(waiting), "no majority has heard of the commit");
+                }
+              });
+    }
+  }
+
+  private List<CompletableFuture<Outcome>> deliver(List<Command> commands, List<Outcome> outcomes) {
+    List<CompletableFuture<Outcome>> results = new ArrayList<>(outcomes.size());
+    List<Courier.Parcel> parcels = new ArrayList<>();
+    List<Integer> places = new ArrayList<>();
+    for (int i = 0; i < outcomes.size(); i++) {
+      results.add(CompletableFuture.completedFuture(outcomes.get(i)));
+      if (commands.get(i) instanceof Command.Commit write
+          && write.isUnstaged()
+          && outcomes.get(i) instanceof Outcome.Committed commit
+          && !commit.previous().isEmpty()) {
+        parcels.add(new Courier.Parcel(write.record(), commit));
+        places.add(i);
+      }
+    }
+    if (!parcels.isEmpty()) {
+      Iterator<CompletableFuture<Outcome>> delivered =
+          courier.deliver(machine.catalog().layout(), parcels).iterator();
+      places.forEach(place -> results.set(place, delivered.next()));
+    }
+    return results;
   }
 
   /** Even an entry with no new version needs this: it may answer a repeat of an earlier write. */

@@ -3,6 +3,7 @@ package dev.hindsight.ledger.member;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -17,7 +18,9 @@ import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.ShardHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,6 +111,8 @@ final class ReadService {
           List<ShardCommits.Link> links = new ArrayList<>(applied.links());
           boolean whole =
               after >= applied.truncatedThrough() && links.size() < ShardHistory.LINKS_PER_REPLY;
+          Map<WriteId, byte[]> carried = new HashMap<>(applied.carried());
+          int carriedBytes = 0;
           long last = applied.lastCommit();
           long version = state.catalog().version();
           for (byte[] bytes : feed.after(version).changes()) {
@@ -116,12 +121,21 @@ final class ReadService {
                 && Arrays.binarySearch(record.shards(), shard) >= 0) {
               if (whole && version > after) {
                 links.add(new ShardCommits.Link(version, last, record.id()));
+                carriedBytes += record.carried().length;
+                if (carriedBytes <= Limits.BATCH_BYTES) {
+                  carried.put(record.id(), record.carried());
+                }
               }
               last = version;
             }
           }
           return new ShardCommits(
-              links, last, applied.truncatedThrough(), applied.layoutEpoch(), applied.floor());
+              links,
+              last,
+              applied.truncatedThrough(),
+              applied.layoutEpoch(),
+              applied.floor(),
+              carried);
         });
   }
 

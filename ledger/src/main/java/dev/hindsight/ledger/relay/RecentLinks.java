@@ -64,6 +64,11 @@ final class RecentLinks implements CommitListener {
         ? Optional.empty()
         : Optional.of(
             new ShardCommits(
-                newestFirst.reversed(), catalog.lastCommit(shard), 0, catalog.layout().epoch(), 0));
+                newestFirst.reversed(),
+                catalog.lastCommit(shard),
+                0,
+                catalog.layout().epoch(),
+                0,
+                Map.of()));
   }
 }

@@ -78,11 +78,7 @@ public final class RelayedCommands implements Network.Handler {
               if (failure != null) {
                 throw refusal(sent, HindsightException.of(failure));
               }
-              return Receipt.toBytes(
-                  0,
-                  sent.stream()
-                      .map(outcome -> Codec.outcome(new Encoder(32), outcome.join()).toBytes())
-                      .toList());
+              return Receipt.toBytes(0, sent);
             });
   }
 

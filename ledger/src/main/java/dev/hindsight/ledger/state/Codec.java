@@ -11,7 +11,9 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The bytes of commands, outcomes and commit lists. Commands are stored: never reuse a tag. */
 public final class Codec {
@@ -133,6 +135,7 @@ public final class Codec {
       case Outcome.Incarnation(long incarnation, long lastCommit, long floor) ->
           out.number(2).number(incarnation).number(lastCommit).number(floor);
       case Outcome.Done _ -> out.number(3);
+      case Outcome.Delivered(long version) -> out.number(5).number(version);
       case Outcome.Refused(Outcome.Reason reason, String message) ->
           out.number(4).number(reason.ordinal()).string(message);
     };
@@ -145,11 +148,14 @@ public final class Codec {
       case 2 -> new Outcome.Incarnation(in.number(), in.number(), in.number());
       case 3 -> new Outcome.Done();
       case 4 -> new Outcome.Refused(in.oneOf(REASONS), in.string());
+      case 5 -> new Outcome.Delivered(in.number());
       default -> throw Decoder.malformed("unknown ledger outcome");
     };
   }
 
   public static Encoder commits(Encoder out, ShardCommits commits) {
+    out.number(commits.carried().size());
+    commits.carried().forEach((id, bytes) -> id.encode(out.bytes(bytes)));
     return out.list(commits.links(), Codec::link)
         .number(commits.lastCommit())
         .number(commits.truncatedThrough())
@@ -158,8 +164,13 @@ public final class Codec {
   }
 
   public static ShardCommits commits(Decoder in) {
+    Map<WriteId, byte[]> carried = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      byte[] bytes = in.bytes();
+      carried.put(WriteId.decode(in), bytes);
+    }
     return new ShardCommits(
-        in.list(Codec::link), in.number(), in.number(), in.number(), in.number());
+        in.list(Codec::link), in.number(), in.number(), in.number(), in.number(), carried);
   }
 
   public static void link(Encoder out, ShardCommits.Link link) {

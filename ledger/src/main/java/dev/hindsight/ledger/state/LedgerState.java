@@ -49,6 +49,7 @@ public final class LedgerState {
   private Catalog catalog;
   private SettledWrites settled = new SettledWrites();
   private RecentWrites recent = new RecentWrites();
+  private UnstagedWrites unstaged = new UnstagedWrites();
   private long lastIncarnation;
   private long lastRestoreNonce;
 
@@ -82,7 +83,8 @@ public final class LedgerState {
         history.lastCommit(),
         history.truncatedThrough(),
         catalog.layout().epoch(),
-        settled.floor());
+        settled.floor(),
+        unstaged.after(shard, afterVersion));
   }
 
   public Outcome execute(Command command) {
@@ -157,11 +159,12 @@ public final class LedgerState {
         return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
       }
       holders.add(currentHolders(shard, commit.holders()));
-      if (holders.getLast().size() < shard.majority()) {
+      if (!commit.isUnstaged() && holders.getLast().size() < shard.majority()) {
         return new Refused(
             Reason.STALE_HOLDERS, "no majority of " + describe(shard) + " holds the write");
       }
-      if (histories.get(id).size() >= MAX_UNAPPLIED_COMMITS) {
+      if (histories.get(id).size() >= MAX_UNAPPLIED_COMMITS
+          || (commit.isUnstaged() && !unstaged.hasRoom(id))) {
         return abort(
             record.id(),
             new Refused(Reason.NOT_SETTLED, describe(shard) + " is far behind in applying writes"));
@@ -198,6 +201,9 @@ public final class LedgerState {
     List<Long> previous = new ArrayList<>();
     for (int i = 0; i < record.shards().length; i++) {
       previous.add(histories.get(record.shards()[i]).append(version, record.id(), holders.get(i)));
+      if (commit.isUnstaged()) {
+        unstaged.add(catalog.layout().shard(record.shards()[i]), version, record);
+      }
     }
     recent.add(version, record);
     settled.committed(record.id(), commit.idempotencyKey(), version);
@@ -255,7 +261,10 @@ public final class LedgerState {
     }
     for (Shard old : catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());
-      if (moved.epoch() != old.epoch() && !histories.get(old.id()).isSafeWith(moved.voters())) {
+      if (moved.epoch() != old.epoch()
+          && !histories
+              .get(old.id())
+              .isSafeWith(old, moved.voters(), version -> unstaged.awaitsVoters(old, version))) {
         return abort(
             id,
             new Refused(
@@ -285,6 +294,9 @@ public final class LedgerState {
         histories.add(new ShardHistory(shard.bornVersion()));
       }
       histories.get(shard.id()).keepOnly(shard.nodes());
+      if (shard.isDropped()) {
+        unstaged.release(shard.id(), Long.MAX_VALUE);
+      }
     }
   }
 
@@ -309,9 +321,10 @@ public final class LedgerState {
       return invalid(
           replica.node() + " has applied version " + version + ", which the ledger lacks");
     }
-    histories
-        .get(replica.shard())
-        .applied(catalog.layout().shard(replica.shard()), replica.node(), version);
+    Shard shard = catalog.layout().shard(replica.shard());
+    ShardHistory history = histories.get(shard.id());
+    history.applied(shard, replica.node(), version);
+    unstaged.release(shard.id(), history.appliedByMajority(shard));
     return DONE;
   }
 
@@ -405,6 +418,7 @@ public final class LedgerState {
         out.number(shard).string(node);
       }
     }
+    unstaged.encode(out.number(histories.size()));
   }
 
   public static LedgerState decode(Decoder in) {
@@ -415,8 +429,14 @@ public final class LedgerState {
     state.recent = RecentWrites.decode(in);
     state.lastIncarnation = in.number();
     state.lastRestoreNonce = in.fixed();
+    // A number past the last shard ends the replicas that are ahead. Earlier formats end there.
     while (in.hasMore()) {
-      state.histories.get(in.below(state.histories.size())).ahead().add(in.string());
+      int shard = in.below(state.histories.size() + 1);
+      if (shard < state.histories.size()) {
+        state.histories.get(shard).ahead().add(in.string());
+      } else {
+        state.unstaged = UnstagedWrites.decode(in);
+      }
     }
     return state;
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** One shard's untruncated commits, and which of its replicas hold them. */
@@ -125,7 +126,7 @@ public final class ShardHistory {
     }
   }
 
-  private long appliedByMajority(Shard shard) {
+  long appliedByMajority(Shard shard) {
     long[] byVoters =
         shard.voters().stream().mapToLong(voter -> life(voter).applied).sorted().toArray();
     return byVoters[byVoters.length - shard.majority()];
@@ -155,12 +156,20 @@ public final class ShardHistory {
     return shard.voters().stream().filter(ahead::contains).count() >= shard.majority();
   }
 
-  /** Whether every commit would outlive the loss of any minority of these voters. */
-  boolean isSafeWith(List<String> voters) {
+  /**
+   * Whether every commit would outlive the loss of any minority of these voters.
+   *
+   * @param unstaged the commits that the ledger holds, and that a majority of the shard's present
+   *     voters syncs before they are acknowledged
+   */
+  boolean isSafeWith(Shard shard, List<String> voters, LongPredicate unstaged) {
     List<Life> candidates = voters.stream().map(this::life).toList();
     int minority = (voters.size() - 1) / 2;
+    long leaving = shard.voters().stream().filter(voter -> !voters.contains(voter)).count();
+    boolean majoritiesOverlap = shard.majority() - leaving > minority;
     return candidates.stream().filter(life -> life.applied >= truncatedThrough).count() > minority
         && commits.stream()
+            .filter(commit -> !(majoritiesOverlap && unstaged.test(commit.link.version())))
             .allMatch(commit -> candidates.stream().filter(commit::isHeldBy).count() > minority);
   }
 

@@ -139,12 +139,12 @@ final class CommandSimulation {
 
   private void commit(String node, List<Command> commands, CompletableFuture<byte[]> reply) {
     boolean deposed = !leaders.contains(node);
-    List<byte[]> outcomes = new ArrayList<>();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     // A deposed leader's last entry may still commit.
     for (Command command : deposed && random.nextBoolean() ? List.<Command>of() : commands) {
       long number = Long.parseLong(((Command.Recall) command).idempotencyKey());
       executions.merge(number, 1, Integer::sum);
-      outcomes.add(Codec.outcome(new Encoder(), new Outcome.Duplicate(number)).toBytes());
+      outcomes.add(CompletableFuture.completedFuture(new Outcome.Duplicate(number)));
     }
     if (deposed) {
       reply.completeExceptionally(

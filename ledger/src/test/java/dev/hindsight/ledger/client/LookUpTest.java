@@ -10,6 +10,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ final class LookUpTest {
   @Test
   @Timeout(12)
   void aPausedMemberIsPassedOverHoweverLongTheCallerWouldWaitForACommit() {
-    ShardCommits commits = new ShardCommits(List.of(), 7, 7, 1, 0);
+    ShardCommits commits = new ShardCommits(List.of(), 7, 7, 1, 0, Map.of());
     AtomicInteger asked = new AtomicInteger();
     Network firstIsPaused =
         new Network() {

@@ -71,6 +71,7 @@ public final class TestLedger implements AutoCloseable {
             networks.start(name),
             Writes.LAYOUT,
             Writes.EMPTY_REPLICAS,
+            Courier.NONE,
             ENTRIES_PER_SNAPSHOT,
             _ -> {
               roomChecks.incrementAndGet();
@@ -116,7 +117,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-2"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-3"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();

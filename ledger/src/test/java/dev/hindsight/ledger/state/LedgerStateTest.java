@@ -291,6 +291,51 @@ class LedgerStateTest {
     assertCommitted(amend(new LayoutChange.DropNode(0, "a")));
   }
 
+  private Command.Commit unstaged(int shard, int bytes) {
+    return new Command.Commit(
+        CommitRecord.builder().shard(shard).build(Writes.id(version())).carrying(new byte[bytes]),
+        state.catalog().layout().epoch(),
+        List.of(),
+        null,
+        "");
+  }
+
+  @Test
+  void anUnstagedWriteIsKeptThroughSnapshotsUntilAMajorityHasAppliedIt() {
+    Command.Commit write = unstaged(0, 7);
+    assertCommitted(state.execute(write));
+    state.execute(new Command.Applied(holders.get(0), 1));
+
+    LedgerState restarted = LedgerState.decode(new Decoder(bytes(state)));
+    assertEquals(7, restarted.commits(0, 0).carried().get(write.record().id()).length);
+    restarted.execute(new Command.Applied(holders.get(1), 1));
+    assertEquals(Map.of(), restarted.commits(0, 0).carried());
+  }
+
+  @Test
+  void aDeadShardTakesBoundedRoomAndLeavesSomeForTheOthers() {
+    assertCommitted(state.execute(unstaged(0, (int) UnstagedWrites.MOST_BYTES_PER_SHARD)));
+    Command.Commit late = unstaged(0, 1);
+
+    assertRefused(Reason.NOT_SETTLED, state.execute(late));
+    assertCommitted(state.execute(write()));
+    assertCommitted(state.execute(unstaged(1, 1)));
+    holders.forEach(holder -> state.execute(new Command.Applied(holder, 1)));
+    assertRefused(Reason.ABORTED, state.execute(late));
+    assertCommitted(state.execute(unstaged(0, 1)));
+  }
+
+  @Test
+  void unstagedWritesAllowOneChangeOfVotersUntilTheyAreReported() {
+    state.execute(unstaged(0, 1));
+    assertCommitted(amend(new LayoutChange.AddVoter(0, "d")));
+    assertRefused(Reason.NOT_SETTLED, amend(new LayoutChange.DropNode(0, "a")));
+
+    holders.forEach(holder -> state.execute(new Command.Applied(holder, 1)));
+    state.execute(unstaged(0, 1));
+    assertCommitted(amend(new LayoutChange.DropNode(0, "a")));
+  }
+
   @Test
   void aSplitShardTakesNoMoreWrites() {
     state.execute(write());

@@ -5,6 +5,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. */
@@ -82,8 +84,33 @@ public sealed interface ReplicaRequest {
    * @param contents whether to list graphs and predicates, which takes reading all data
    * @param writes those to look for among the commits applied. If they are staged, their contents
    *     count too
+   * @param reached by shard, the last commit that any replica has applied. The answer has the
+   *     siblings of later commits
+   * @param strays siblings that their shards stage first
    */
-  record Survey(boolean fence, boolean contents, List<WriteId> writes) implements ReplicaRequest {}
+  record Survey(
+      boolean fence,
+      boolean contents,
+      List<WriteId> writes,
+      Map<Integer, Long> reached,
+      List<Stray> strays)
+      implements ReplicaRequest {
+    public Survey(boolean fence, boolean contents, List<WriteId> writes) {
+      this(fence, contents, writes, Map.of(), List.of());
+    }
+  }
+
+  /** A shard's batch of an unstaged write that only other shards have applied. */
+  record Stray(int shard, WriteId id, WritePart batch) {
+    public void encode(Encoder out) {
+      id.encode(out.number(shard));
+      batch.encode(out);
+    }
+
+    public static Stray decode(Decoder in) {
+      return new Stray(in.natural(), WriteId.decode(in), WritePart.decode(in));
+    }
+  }
 
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
@@ -122,8 +149,15 @@ public sealed interface ReplicaRequest {
       case Probe _ -> out.number(9);
       case ReadKept(long reading, long page, long version, long lastCommit) ->
           out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
-      case Survey(boolean fence, boolean contents, List<WriteId> writes) ->
-          out.number(10).bool(fence).bool(contents).list(writes, (_, id) -> id.encode(out));
+      case Survey survey ->
+          out.number(10)
+              .bool(survey.fence())
+              .bool(survey.contents())
+              .list(survey.writes(), (_, id) -> id.encode(out))
+              .list(
+                  survey.reached().entrySet(),
+                  (_, last) -> out.number(last.getKey()).number(last.getValue()))
+              .list(survey.strays(), (_, stray) -> stray.encode(out));
     }
     return out.toBytes();
   }
@@ -142,7 +176,14 @@ public sealed interface ReplicaRequest {
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
       case 30 -> new ReadKept(in.fixed(), in.number(), in.number(), in.number());
-      case 10 -> new Survey(in.bool(), in.bool(), in.list(WriteId::decode));
+      case 10 ->
+          new Survey(
+              in.bool(),
+              in.bool(),
+              in.list(WriteId::decode),
+              in.list(_ -> Map.entry(in.natural(), in.number())).stream()
+                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+              in.list(Stray::decode));
       case 11 -> new Confirm(in.number(), in.bool());
       case 12 -> new Testify();
       default -> throw Decoder.malformed("unknown request to a replica");

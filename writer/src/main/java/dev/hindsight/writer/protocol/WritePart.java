@@ -13,11 +13,28 @@ import java.util.stream.Stream;
  * @param subtracted segments whose quads are deleted
  * @param added segments whose quads are inserted
  * @param idempotencyKey the write's, or the empty string; kept for a ledger that has to be rebuilt
+ * @param siblings of a write that was not staged, its other shards' {@link ShardBatch batches}.
+ *     They let a rebuilt ledger make it whole
  */
 public record WritePart(
-    byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added, String idempotencyKey) {
+    byte[] change,
+    List<SegmentFile> subtracted,
+    List<SegmentFile> added,
+    String idempotencyKey,
+    byte[] siblings) {
   private static final int OVERHEAD_BYTES = 160;
   private static final int FILE_BYTES = 48;
+
+  private static final byte[] NO_SIBLINGS = {};
+
+  public WritePart(
+      byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added, String idempotencyKey) {
+    this(change, subtracted, added, idempotencyKey, NO_SIBLINGS);
+  }
+
+  public WritePart withSiblings(byte[] batches) {
+    return new WritePart(change, subtracted, added, idempotencyKey, batches);
+  }
 
   public boolean hasFiles() {
     return !subtracted.isEmpty() || !added.isEmpty();
@@ -31,16 +48,27 @@ public record WritePart(
   public int weight() {
     return OVERHEAD_BYTES
         + change.length
+        + siblings.length
         + idempotencyKey.length()
         + FILE_BYTES * (subtracted.size() + added.size());
   }
 
   public void encode(Encoder out) {
+    encodeAlone(out);
+    out.bytes(siblings);
+  }
+
+  void encodeAlone(Encoder out) {
     out.string(idempotencyKey).bytes(change);
     out.list(subtracted, (_, file) -> file.encode(out)).list(added, (_, file) -> file.encode(out));
   }
 
   public static WritePart decode(Decoder in) {
+    return decodeAlone(in).withSiblings(in.bytes());
+  }
+
+  /** Reads one with no siblings, as records and logs of format 2 have it. */
+  public static WritePart decodeAlone(Decoder in) {
     return decode(in.string(), in);
   }
 
