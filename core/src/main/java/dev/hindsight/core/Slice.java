@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** A reusable window on one encoded term, so that hot paths read terms without making objects. */
 public final class Slice {
+  /** So many bytes past those that were {@linkplain #reserve reserved} may be written too. */
+  public static final int SLACK = 16;
+
   private static final byte[] EMPTY = {};
 
   private byte[] array = EMPTY;
@@ -26,8 +29,8 @@ public final class Slice {
 
   /** Points at the start of this slice's own buffer, and returns it for the caller to fill. */
   public byte[] reserve(int bytes) {
-    if (scratch.length < bytes) {
-      scratch = new byte[Math.max(bytes, Math.max(128, 2 * scratch.length))];
+    if (scratch.length - SLACK < bytes) {
+      scratch = new byte[Math.max(bytes + SLACK, Math.max(128, 2 * scratch.length))];
     }
     set(scratch, 0, bytes);
     return scratch;

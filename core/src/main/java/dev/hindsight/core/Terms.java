@@ -5,10 +5,26 @@ public interface Terms {
   /** The id of no term: an unbound variable, or an expression's error. */
   int UNBOUND = 0;
 
+  /** How many rows are best announced to {@link #willRead} at a time. */
+  int READ_AHEAD = 64;
+
   int intern(byte[] array, int offset, int length);
 
   /** Points the slice at a term's encoding, which stays valid until the slice is next used. */
   void read(int id, Slice into);
+
+  /**
+   * Says that some rows of some columns are about to be read, which makes that quicker. A column
+   * may be null.
+   */
+  default void willRead(int[][] columns, int from, int to) {}
+
+  /** For a loop over so many rows, at each: now and then it announces the next few. */
+  default void readAhead(int[][] columns, int row, int count) {
+    if (row % READ_AHEAD == 0) {
+      willRead(columns, row, Math.min(count, row + READ_AHEAD));
+    }
+  }
 
   default int intern(Term term) {
     return intern(term.bytes(), 0, term.bytes().length);

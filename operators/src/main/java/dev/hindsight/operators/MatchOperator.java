@@ -83,8 +83,8 @@ final class MatchOperator implements Operator {
     int last = Integer.MAX_VALUE;
     int row = 0;
     for (; row < input.size(); row++) {
-      if (row % ShardRun.WARMED == 0) {
-        warm(run, input, ids[1], row);
+      if (row % ShardView.Cursor.PREPARED == 0) {
+        prepare(cursor, input, ids, row);
       }
       if (!takeKeys(input, row, ids) && last < matches.room() && expected + last <= allowed) {
         matches.repeat(row, last);
@@ -163,14 +163,15 @@ final class MatchOperator implements Operator {
     };
   }
 
-  private void warm(ShardRun run, Batch input, int predicate, int from) {
-    int to = Math.min(input.size(), from + ShardRun.WARMED);
-    boolean bySubject = slots[0] == NO_SLOT || input.column(slots[0]) != null;
-    int slot = slots[bySubject ? 0 : 2];
-    int[] keys = slot == NO_SLOT ? null : input.column(slot);
-    if (keys != null && slots[1] == NO_SLOT && to - from >= ShardRun.MIN_WARMED) {
-      run.view().warmSeeks(predicate, bySubject, keys, from, to);
+  private void prepare(ShardView.Cursor cursor, Batch input, int[] ids, int from) {
+    int to = Math.min(input.size(), from + ShardView.Cursor.PREPARED);
+    if (slots[1] == NO_SLOT && to - from > 1) {
+      cursor.prepare(ids, column(input, 0), column(input, 2), from, to);
     }
+  }
+
+  private int @Nullable [] column(Batch input, int place) {
+    return slots[place] == NO_SLOT ? null : input.column(slots[place]);
   }
 
   int[] constants(Run run) {

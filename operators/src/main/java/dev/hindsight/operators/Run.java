@@ -56,7 +56,13 @@ public abstract class Run implements Scope {
   /**
    * Says that the terms of some slots will be read, for {@link ShardRun#WARMED} rows from one on.
    */
-  protected void willRead(Batch batch, int[] slots, int from) {}
+  protected final void willRead(Batch batch, int[] slots, int from) {
+    int[][] columns = new int[slots.length][];
+    for (int i = 0; i < slots.length; i++) {
+      columns[i] = batch.columns()[slots[i]];
+    }
+    terms().willRead(columns, from, Math.min(batch.size(), from + ShardRun.WARMED));
+  }
 
   protected abstract Deadline deadline();
 

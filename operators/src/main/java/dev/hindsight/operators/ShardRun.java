@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class ShardRun extends Run implements Terms {
   /** How many look-ups are warmed at a time. Fewer than {@link #MIN_WARMED} are not worth it. */
-  public static final int WARMED = 128;
+  public static final int WARMED = READ_AHEAD;
 
   public static final int MIN_WARMED = 3;
 
+  private static final int NEIGHBOURS = 2;
   private static final int PROBE_EFFORT = 8;
   private static final int ANNOUNCEMENT_GROWTH = 4;
 
@@ -34,6 +35,7 @@ public abstract class ShardRun extends Run implements Terms {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
+  private int[] warmed = {};
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
   private long probes;
@@ -112,16 +114,23 @@ public abstract class ShardRun extends Run implements Terms {
   }
 
   @Override
-  protected final void willRead(Batch batch, int[] slots, int from) {
-    int to = Math.min(batch.size(), from + WARMED);
-    if (to - from >= MIN_WARMED) {
-      for (int slot : slots) {
-        int[] ids = batch.column(slot);
+  public final void willRead(int[][] columns, int from, int to) {
+    if (columns.length * (to - from) < 2) {
+      return;
+    }
+    if (warmed.length < columns.length * (to - from)) {
+      warmed = new int[columns.length * (to - from)];
+    }
+    int count = 0;
+    for (int[] ids : columns) {
+      for (int row = from, last = 0; ids != null && row < to; last = ids[row++]) {
+        warmed[count] = ids[row];
         // Terms that lie side by side need no help.
-        if (ids != null && Math.abs(ids[to - 1] - ids[from]) > 2 * (to - from)) {
-          view.warmReads(ids, from, to);
-        }
+        count += Math.abs(ids[row] - last) > NEIGHBOURS ? 1 : 0;
       }
+    }
+    if (count > 1) {
+      view.warmReads(warmed, count);
     }
   }
 

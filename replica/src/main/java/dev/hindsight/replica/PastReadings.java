@@ -131,7 +131,7 @@ final class PastReadings implements AutoCloseable {
         if (row == ROWS) {
           rows = cursor.next(columns[0], columns[1], columns[2], columns[3], 0, ROWS);
           row = 0;
-          view.warmReads(columns[2], 0, rows);
+          view.warmReads(columns[2].clone(), rows);
         }
         if (row == rows) {
           return false;

@@ -32,13 +32,8 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
   }
 
   @Override
-  public void warmReads(int[] ids, int from, int to) {
-    whole.warmReads(ids, from, to);
-  }
-
-  @Override
-  public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {
-    whole.warmSeeks(predicate, subjects, keys, from, to);
+  public void warmReads(int[] ids, int count) {
+    whole.warmReads(ids, count);
   }
 
   @Override
@@ -77,6 +72,12 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
     public void pauseWith(Runnable pause) {
       this.pause = pause;
       all.pauseWith(pause);
+    }
+
+    @Override
+    public void prepare(
+        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {
+      all.prepare(pattern, subjects, objects, from, to);
     }
 
     @Override

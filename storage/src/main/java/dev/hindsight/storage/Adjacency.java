@@ -44,14 +44,14 @@ final class Adjacency {
 
   final Part[] parts;
   final Column keys;
-  private final Column starts;
+  final Column starts;
   final Column values;
   final Column tags;
   private final SegmentBytes file;
   private final int[] predicates;
 
   /** False when every tag is 0, and none is stored. */
-  private final boolean tagged;
+  final boolean tagged;
 
   Adjacency(SegmentBytes file, Decoder metadata) {
     parts =
@@ -78,6 +78,10 @@ final class Adjacency {
     this.file = file;
   }
 
+  int keyCount() {
+    return parts.length == 0 ? 0 : parts[parts.length - 1].endKey;
+  }
+
   /** The index of a predicate's part, or a negative number. */
   int findPart(int predicate) {
     return Arrays.binarySearch(predicates, predicate);
@@ -85,51 +89,33 @@ final class Adjacency {
 
   /** The index of a key, or -1. */
   int findKey(Part part, int key) {
-    if (key < part.lowest || key > part.highest) {
-      return -1;
-    }
-    int bit = (key - part.lowest) >>> part.shift;
-    long place = part.directory + (long) Long.BYTES * (bit >>> WORD_BITS);
-    long word = file.getLong(place);
-    int mask = 1 << (bit & WORD_MASK);
-    if (((int) word & mask) == 0) {
-      return -1;
-    }
-    int index = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & (mask - 1));
-    if (part.shift == 0) {
+    int index = leastIndex(part, key, directoryWord(part, key, 0));
+    if (index < 0 || part.shift == 0) {
       return index;
     }
-    int end = (int) (file.getLong(place + Long.BYTES) >>> Integer.SIZE);
-    index = keys.lowerBound(index, end, key);
+    index = keys.lowerBound(index, endOfWord(part, key), key);
     return keys.get(index) == key ? index : -1;
   }
 
-  /** Reads what seeking the keys will, overwriting them, and returns a sum of it. */
-  long warm(int predicate, int[] wanted) {
-    int found = findPart(predicate);
-    if (found < 0) {
-      return 0;
-    }
-    Part part = parts[found];
-    long sum = 0;
-    for (int key : wanted) {
-      int bit = (Math.clamp(key, part.lowest, part.highest) - part.lowest) >>> part.shift;
-      sum += file.getLong(part.directory + (long) Long.BYTES * (bit >>> WORD_BITS));
-    }
-    int count = 0;
-    for (int key : wanted) {
-      int index = findKey(part, key);
-      if (index >= 0) {
-        wanted[count++] = index;
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      wanted[i] = start(part, wanted[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      sum += values.get(wanted[i]);
-    }
-    return sum;
+  /** The word of the directory that covers a key, or one so many later. Any word, if none does. */
+  long directoryWord(Part part, int key, int later) {
+    int bit = (Math.min(part.highest, Math.max(part.lowest, key)) - part.lowest) >>> part.shift;
+    return file.getLong(part.directory + (long) Long.BYTES * ((bit >>> WORD_BITS) + later));
+  }
+
+  /**
+   * By its word of the directory: the index of a key, or one below it if keys are sparse, or -1.
+   */
+  static int leastIndex(Part part, int key, long word) {
+    int bit = ((key - part.lowest) >>> part.shift) & WORD_MASK;
+    int index = (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & ((1 << bit) - 1));
+    int outside = ((key - part.lowest) | (part.highest - key)) >> 31;
+    return index | outside | ((((int) word >>> bit) & 1) - 1);
+  }
+
+  /** The index after those of the keys that share a word of the directory with this one. */
+  int endOfWord(Part part, int key) {
+    return (int) (directoryWord(part, key, 1) >>> Integer.SIZE);
   }
 
   /** The first row of a predicate's key, by its index, or the end of its rows. */

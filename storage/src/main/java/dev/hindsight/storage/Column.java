@@ -46,6 +46,16 @@ final class Column {
     }
   }
 
+  /** The numbers at some indexes, read so that their cache misses overlap. */
+  void gather(int[] indexes, long[] into, int count) {
+    for (int i = 0; i < count; i++) {
+      into[i] = file.getLong(entryOf(indexes[i]) + Long.BYTES);
+    }
+    for (int i = 0; i < count; i++) {
+      into[i] = file.getLong(entryOf(indexes[i])) + unpack(into[i], indexes[i]);
+    }
+  }
+
   /** In a sorted range, the first index whose number is not below the target, or its end. */
   int lowerBound(int from, int to, int target) {
     int low = from;

@@ -1,11 +1,15 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -23,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class CopiedFile implements SegmentBytes {
   private static final int CHUNK_BYTES = 4 << 20;
   private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private static final int MOST_COPIED_BY_WORDS = 128;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final MemorySegment memory;
   private final Arena arena;
@@ -105,6 +113,24 @@ final class CopiedFile implements SegmentBytes {
         into,
         offset,
         length);
+  }
+
+  @Override
+  public void copyWords(long at, byte[] into, int offset, int length) {
+    if (length > MOST_COPIED_BY_WORDS || at + length + Slice.SLACK > readable) {
+      copy(at, into, offset, length);
+      return;
+    }
+    long from = address + Objects.checkIndex(at, readable);
+    int done = 0;
+    do {
+      WORDS.set(into, offset + done, ALL_MEMORY.get(StoredFile.LONG, from + done));
+      WORDS.set(
+          into,
+          offset + done + Long.BYTES,
+          ALL_MEMORY.get(StoredFile.LONG, from + done + Long.BYTES));
+      done += Slice.SLACK;
+    } while (done < length);
   }
 
   @Override

@@ -278,6 +278,23 @@ final class Delta {
       return new Chain();
     }
 
+    @Override
+    public int nameLists(int named, ListVisitor visitor) {
+      for (int entry = named + 1; entry <= limit; entry++) {
+        // A clear has no predicate.
+        if (entries[4 * entry + 1] != 0) {
+          visitor.visit(entries[4 * entry + 1], false, entries[4 * entry]);
+          visitor.visit(entries[4 * entry + 1], true, entries[4 * entry + 2]);
+        }
+      }
+      return limit;
+    }
+
+    @Override
+    public long listsToMark() {
+      return 2L * capacity;
+    }
+
     /** Reads its argument once, because the writer may be setting the place that it came from. */
     private boolean hasHappened(int entry) {
       return entry != 0 && entry <= limit;

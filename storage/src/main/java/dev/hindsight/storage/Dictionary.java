@@ -17,6 +17,7 @@ import java.util.Arrays;
  */
 final class Dictionary {
   private static final int BLOCK = 16;
+  private static final int LINE_BYTES = 64;
   private static final int MAX_SHARED = 255;
   private static final int MARK_BITS = 6;
   private static final int MARK_MASK = (1 << MARK_BITS) - 1;
@@ -83,22 +84,34 @@ final class Dictionary {
       }
       ordinals[i] = (int) (entry >>> MARK_BITS);
     }
-    return warmReads(ordinals);
+    return warmReads(ordinals, count);
   }
 
-  /** Reads the first cache lines of each ordinal's block, and returns a sum of it. */
-  long warmReads(int[] ordinals) {
-    long[] places = new long[ordinals.length];
-    for (int i = 0; i < ordinals.length; i++) {
-      places[i] = size == 0 ? 0 : blocks.getLong((Math.clamp(ordinals[i], 1, size) - 1) / BLOCK);
+  /** Reads what reading the terms will, overwriting their ordinals, and returns a sum of it. */
+  long warmReads(int[] ordinals, int count) {
+    int[] numbers = new int[count];
+    int known = 0;
+    for (int i = 0; i < count; i++) {
+      int index = ordinals[i] - 1;
+      ordinals[known] = index;
+      numbers[known] = index / BLOCK;
+      known += ~(index | (size - 1 - index)) >>> 31;
     }
+    long[] places = new long[known];
+    blocks.gather(numbers, places, known);
     long sum = 0;
     long last = file.size() - Long.BYTES;
-    for (long place : places) {
+    for (long block : places) {
+      sum += file.getLong(block) + file.getLong(Math.min(last, block + LINE_BYTES));
+    }
+    for (int i = 0; i < known; i++) {
+      long block = places[i];
+      int stride = strideOf(block);
+      long text = textOf(block, stride);
+      int index = ordinals[i] & (BLOCK - 1);
       sum +=
-          file.getLong(place)
-              + file.getLong(Math.min(last, place + 64))
-              + file.getLong(Math.min(last, place + 128));
+          file.getLong(text + startOf(block, stride, index))
+              + file.getLong(text + startOf(block, stride, index + 1));
     }
     return sum;
   }
@@ -106,17 +119,28 @@ final class Dictionary {
   void read(int ordinal, Slice into) {
     int index = (ordinal - 1) & (BLOCK - 1);
     long block = blocks.getLong((ordinal - 1) / BLOCK);
-    int stride = 1 + (byte) file.getLong(block);
-    long mask = (1L << (Byte.SIZE * (stride - 1))) - 1;
-    long at = block + 1 + (long) index * stride;
-    long entry = file.getLong(at);
-    int shared = (int) entry & MAX_SHARED;
-    long start = index == 0 ? 0 : file.getLong(at - stride + 1) & mask;
-    int own = (int) (((entry >>> Byte.SIZE) & mask) - start);
-    long text = block + 1 + (long) BLOCK * stride;
+    int stride = strideOf(block);
+    int shared = (int) file.getLong(block + 1 + (long) index * stride) & MAX_SHARED;
+    long start = startOf(block, stride, index);
+    int own = (int) (startOf(block, stride, index + 1) - start);
+    long text = textOf(block, stride);
     byte[] term = into.reserve(shared + own);
-    file.copy(text, term, 0, shared);
-    file.copy(text + start, term, shared, own);
+    file.copyWords(text, term, 0, shared);
+    file.copyWords(text + start, term, shared, own);
+  }
+
+  private int strideOf(long block) {
+    return 1 + (byte) file.getLong(block);
+  }
+
+  private static long textOf(long block, int stride) {
+    return block + 1 + (long) BLOCK * stride;
+  }
+
+  /** Where a term's own text starts, which is where that of the one before it ends. */
+  private long startOf(long block, int stride, int index) {
+    long end = file.getLong(block + 2 + (long) Math.max(0, index - 1) * stride);
+    return end & ((1L << (Byte.SIZE * (stride - 1))) - 1) & (-index >> 31);
   }
 
   Reader reader() {

@@ -20,10 +20,7 @@ final class EmptyView implements ShardView {
   public void warmFinds(long[] hashes, int count) {}
 
   @Override
-  public void warmReads(int[] ids, int from, int to) {}
-
-  @Override
-  public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {}
+  public void warmReads(int[] ids, int count) {}
 
   @Override
   public Cursor cursor() {

@@ -4,7 +4,6 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,25 +133,15 @@ final class Generation {
     }
 
     @Override
-    public void warmReads(int[] ids, int from, int to) {
+    public void warmReads(int[] ids, int count) {
       if (terms.largest() != null) {
-        touched += terms.largest().dictionary.warmReads(Arrays.copyOfRange(ids, from, to));
-      }
-    }
-
-    @Override
-    public void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to) {
-      Segment largest = terms.largest();
-      if (largest != null) {
-        touched +=
-            (subjects ? largest.forward : largest.backward)
-                .warm(predicate, Arrays.copyOfRange(keys, from, to));
+        touched += terms.largest().dictionary.warmReads(ids, count);
       }
     }
 
     @Override
     public Cursor cursor() {
-      return new StackCursor(stack, readable);
+      return ListCursor.on(stack, readable);
     }
 
     @Override

@@ -40,6 +40,22 @@ interface Layer {
 
   Rows rows();
 
+  /** Hears of a predicate with one of its subjects, or objects, by their ordinals. */
+  interface ListVisitor {
+    void visit(int predicate, boolean backward, int key);
+  }
+
+  /**
+   * Names every list that has a row here, some perhaps twice. A delta that has grown may leave out
+   * those that it named before.
+   *
+   * @param named what an earlier call on the same delta returned, or 0
+   */
+  int nameLists(int named, ListVisitor visitor);
+
+  /** The most lists that it will ever have, or 0 if they are not worth {@link KeyMarks}. */
+  long listsToMark();
+
   /** A reusable cursor on a layer's rows, in its own ordinals. */
   abstract class Rows {
     private static final int STEPS_BETWEEN_PAUSES = 256;

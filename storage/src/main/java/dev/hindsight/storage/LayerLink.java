@@ -38,6 +38,8 @@ final class LayerLink {
   /** A bit for each such id, modulo the length. It is small enough to stay in the cache. */
   private Ints filter;
 
+  private @Nullable KeyMarks marks;
+  private int marked;
   private int linked;
 
   private LayerLink(int base, int capacity) {
@@ -56,7 +58,7 @@ final class LayerLink {
     try {
       if (link.base != 0) {
         link.resolve(below, layer);
-        link.beginIndex(layer.termCount());
+        link.beginIndex(layer);
       }
       return link;
     } catch (RuntimeException | Error failure) {
@@ -78,7 +80,9 @@ final class LayerLink {
         base = Math.addExact(base, segment.termCount());
       }
       resolve(below, segments, links);
-      links.forEach(link -> link.beginIndex(link.capacity));
+      for (int i = 0; i < links.size(); i++) {
+        links.get(i).beginIndex(segments.get(i));
+      }
       return links;
     } catch (RuntimeException | Error failure) {
       links.forEach(LayerLink::release);
@@ -139,7 +143,7 @@ final class LayerLink {
   void extend(TermNumbering below, Layer layer) {
     if (base != 0) {
       resolve(below, layer);
-      index(layer.termCount());
+      index(layer);
     }
   }
 
@@ -168,6 +172,18 @@ final class LayerLink {
     return id > base || (filter.get(filterWord(id)) & (1 << id)) != 0;
   }
 
+  /** Sets a bit in the mask of each key, unless the layer has no row in its list. */
+  void markLists(int predicate, boolean backward, int[] keys, int count, int[] masks, int bit) {
+    KeyMarks own = marks;
+    for (int i = 0; i < count; i++) {
+      int found =
+          own != null
+              ? own.test(KeyMarks.hash(predicate, backward, keys[i]))
+              : mayHave(keys[i]) ? 1 : 0;
+      masks[i] |= found << bit;
+    }
+  }
+
   /** Turns part of a column of ordinals into ids. */
   void translate(int @Nullable [] column, int from, int to) {
     if (column != null && base != 0) {
@@ -187,18 +203,28 @@ final class LayerLink {
     }
   }
 
-  private void beginIndex(int termCount) {
+  private void beginIndex(Layer layer) {
+    int termCount = layer.termCount();
     int most = capacity - termCount;
     for (int ordinal = 1; ordinal <= termCount; ordinal++) {
       most += ids.get(ordinal) <= base ? 1 : 0;
     }
     shared = tables.ints(Math.addExact(most, most / 2 + 1));
     filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
-    index(termCount);
+    marks = layer.listsToMark() == 0 ? null : new KeyMarks(layer.listsToMark(), tables);
+    index(layer);
   }
 
-  private void index(int termCount) {
-    for (; linked < termCount; linked++) {
+  private void index(Layer layer) {
+    KeyMarks own = marks;
+    if (own != null) {
+      marked =
+          layer.nameLists(
+              marked,
+              (predicate, backward, key) ->
+                  own.add(KeyMarks.hash(id(predicate), backward, id(key))));
+    }
+    for (; linked < layer.termCount(); linked++) {
       int id = ids.get(linked + 1);
       if (id <= base) {
         int bucket = firstBucket(id);

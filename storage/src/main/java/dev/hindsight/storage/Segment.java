@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,12 +55,15 @@ final class Segment implements Layer {
   final AtomicIntegerArray tripleCounts;
 
   private final SegmentBytes file;
+  private final Residence residence;
   private final AtomicInteger holders = new AtomicInteger(1);
 
   private volatile FileTime checkedStamp;
   private volatile long checkedNanos = System.nanoTime();
 
-  private Segment(Path path, boolean negated, int checksum, SegmentBytes file) throws IOException {
+  private Segment(Path path, boolean negated, int checksum, SegmentBytes file, Residence residence)
+      throws IOException {
+    this.residence = residence;
     this.path = path;
     this.negated = negated;
     this.checksum = checksum;
@@ -103,7 +107,7 @@ final class Segment implements Layer {
     int checksum = StoredFile.check(path, MARKER);
     SegmentBytes file = SegmentMemory.open(path, checksum, residence, lasting);
     try {
-      return new Segment(path, negated, checksum, file);
+      return new Segment(path, negated, checksum, file, residence);
     } catch (IOException | RuntimeException failure) {
       file.close();
       throw failure;
@@ -220,6 +224,24 @@ final class Segment implements Layer {
   public boolean mayHaveRowsIn(int graph) {
     int number = graphs.numberOf(graph);
     return number >= 0 && graphs.rows[number] > 0;
+  }
+
+  @Override
+  public int nameLists(int named, ListVisitor visitor) {
+    for (Adjacency index : List.of(forward, backward)) {
+      for (Adjacency.Part part : index.parts) {
+        for (int key = part.firstKey(); key < part.endKey(); key++) {
+          visitor.visit(part.predicate(), index == backward, index.keys.get(key));
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** Marks would slow a replica's loads, and its reads cost little beside their messages. */
+  @Override
+  public long listsToMark() {
+    return residence == Residence.RESIDENT ? (long) forward.keyCount() + backward.keyCount() : 0;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,11 @@ sealed interface SegmentBytes permits CopiedFile, PagedFile {
   long getLong(long at);
 
   void copy(long at, byte[] into, int offset, int length);
+
+  /** The same, quicker for a few bytes. It may copy up to {@link Slice#SLACK} more. */
+  default void copyWords(long at, byte[] into, int offset, int length) {
+    copy(at, into, offset, length);
+  }
 
   /** What a read has found, if one has failed. */
   @Nullable HindsightException damage();

@@ -114,7 +114,7 @@ final class SegmentRows extends Layer.Rows {
     int[] keys = backward ? objects : subjects;
     int[] values = backward ? subjects : objects;
     if (values == null) {
-      unwanted = unwanted.length < to ? new int[to] : unwanted;
+      unwanted = unwanted.length < to ? new int[2 * to] : unwanted;
       values = unwanted;
     }
     int at = from;

@@ -32,11 +32,8 @@ public interface ShardView extends AutoCloseable {
    */
   void warmFinds(long[] hashes, int count);
 
-  /** Likewise for {@link #read}. Ids that are not positive are passed over. */
-  void warmReads(int[] ids, int from, int to);
-
-  /** Likewise for seeking a predicate with each of some subjects, or objects. */
-  void warmSeeks(int predicate, boolean subjects, int[] keys, int from, int to);
+  /** Likewise for {@link #read}, with the first so many ids. It may overwrite them. */
+  void warmReads(int[] ids, int count);
 
   /** A new cursor. Cursors are cheap, and are meant to be positioned many times. */
   Cursor cursor();
@@ -53,6 +50,9 @@ public interface ShardView extends AutoCloseable {
 
   /** Reads the matches of a pattern into columns. */
   interface Cursor {
+    /** How many rows are best {@linkplain #prepare prepared} at a time. */
+    int PREPARED = 64;
+
     /**
      * Asks that scans give their objects in the dictionary's order, where that costs nothing. Call
      * it before any seek.
@@ -66,6 +66,16 @@ public interface ShardView extends AutoCloseable {
     default void pauseWith(Runnable pause) {}
 
     /**
+     * Says that a pattern is about to be sought with some rows of one or two columns at its ends,
+     * in order. Looked up together they cost a fraction. It ends the last seek, and changes no
+     * result.
+     *
+     * @param pattern the subject, predicate and object, where there is no column for them
+     */
+    default void prepare(
+        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {}
+
+    /**
      * Starts on the distinct triples that match in any of some graphs.
      *
      * @param graphs ascending, or null for every graph
@@ -77,7 +87,7 @@ public interface ShardView extends AutoCloseable {
 
     /**
      * Writes further matches from index {@code from} and below index {@code to}, skipping columns
-     * that are null.
+     * that are null. Only quads have graphs.
      *
      * @return how many: fewer than there was room for only if the matches have run out
      */

@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Slice;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The layers whose rows count, oldest first, and a numbering that covers them. Immutable. */
 final class Stack {
@@ -78,6 +79,20 @@ final class Stack {
     return ownPredicate == 0
         ? Layer.Mention.NONE
         : layers[level].mention(ownSubject, ownPredicate, ownObject, link.ordinal(graph));
+  }
+
+  boolean clearsAbove(int below) {
+    for (int level = below + 1; level < layers.length; level++) {
+      if (layers[level].hasClears()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a layer's rows in a graph may be read, and are not cleared. */
+  boolean shows(int level, int graph, @Nullable GraphFilter readable) {
+    return (readable == null || readable.test(graph)) && !clears(level + 1, layers.length, graph);
   }
 
   /** Whether a layer in a range of levels clears a graph. */

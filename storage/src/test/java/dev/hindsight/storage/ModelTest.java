@@ -198,7 +198,7 @@ class ModelTest {
             ? () -> cursor.seekTriples(ids[0], ids[1], ids[2], graphIds)
             : () -> cursor.seekQuads(ids[0], ids[1], ids[2], graphIds);
     seek.run();
-    List<Quad> found = Quads.drain(view, cursor, 1 + random.nextInt(200));
+    List<Quad> found = Quads.drain(view, cursor, 1 + random.nextInt(200), triples);
     assertEquals(expected, found.stream().map(project).collect(Collectors.toSet()));
     assertEquals(expected.size(), found.size());
     seek.run();
@@ -206,10 +206,10 @@ class ModelTest {
     seek.run();
     long estimate = cursor.estimate();
     assertTrue(estimate >= expected.size());
-    assertEquals(found, Quads.drain(view, cursor, 64));
+    assertEquals(found, Quads.drain(view, cursor, 64, triples));
     seek.run();
     cursor.skip(random.nextLong(estimate + 2));
-    List<Quad> sample = Quads.drain(view, cursor, 64);
+    List<Quad> sample = Quads.drain(view, cursor, 64, triples);
     assertTrue(expected.containsAll(sample.stream().map(project).toList()));
     seek.run();
     int read = cursor.next(null, null, null, null, 0, random.nextInt(5));

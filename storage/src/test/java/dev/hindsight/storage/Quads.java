@@ -69,13 +69,20 @@ final class Quads {
 
   /** Also checks that each id is the one that its term is found under. */
   static List<Quad> drain(ShardView view, ShardView.Cursor cursor, int batch) {
+    return drain(view, cursor, batch, false);
+  }
+
+  /** Triples are given in {@link #GRAPH}. */
+  static List<Quad> drain(ShardView view, ShardView.Cursor cursor, int batch, boolean triples) {
     List<Quad> quads = new ArrayList<>();
     int[][] columns = new int[4][batch + 1];
     for (int rows = batch; rows == batch; ) {
-      rows = cursor.next(columns[0], columns[1], columns[2], columns[3], 1, batch + 1);
+      rows =
+          cursor.next(
+              columns[0], columns[1], columns[2], triples ? null : columns[3], 1, batch + 1);
       for (int row = 1; row <= rows; row++) {
-        Term[] terms = new Term[4];
-        for (int column = 0; column < 4; column++) {
+        Term[] terms = {GRAPH, GRAPH, GRAPH, GRAPH};
+        for (int column = 0; column < (triples ? 3 : 4); column++) {
           Slice slice = new Slice();
           view.read(columns[column][row], slice);
           terms[column] = slice.toTerm();

@@ -62,7 +62,9 @@ final class RowWriter implements ResultSink {
     int numbered = 0;
     spend(count * (columns.length + 1L));
     for (int[] column : columns) {
+      int[][] alone = {column};
       for (int row = 0; row < count; row++) {
+        terms.readAhead(alone, row, count);
         int id = column[row];
         int slot = ((id * 0x9E3779B1) >>> 16) & (slots.length - 1);
         if (id == Terms.UNBOUND) {

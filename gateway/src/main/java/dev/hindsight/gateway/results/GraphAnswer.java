@@ -44,6 +44,7 @@ public final class GraphAnswer extends Answer {
   @Override
   public void rows(int[][] columns, int count, Terms terms) {
     for (int row = 0; row < count; row++, solutions++) {
+      terms.readAhead(columns, row, count);
       for (TemplateTriple triple : template) {
         if (++tried % TRIPLES_PER_BREATH == 0) {
           Fiber.breathe();

@@ -19,6 +19,7 @@ public final class QuadAnswer extends Answer {
   public void rows(int[][] columns, int count, Terms terms) {
     Output out = output();
     for (int row = 0; row < count; row++) {
+      terms.readAhead(columns, row, count);
       for (int[] column : columns) {
         terms.read(column[row], term);
         LineTriples.term(out, term).put(' ');

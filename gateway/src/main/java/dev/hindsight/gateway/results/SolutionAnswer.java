@@ -34,9 +34,10 @@ public final class SolutionAnswer extends Answer {
     }
     Output out = output();
     for (int at = 0; at < count; at++) {
+      terms.readAhead(columns, at, count);
       for (int column = 0; column < row.length; column++) {
         int id = columns[column][at];
-        if (id != Terms.UNBOUND) {
+        if (id != Terms.UNBOUND && (at == 0 || id != columns[column][at - 1])) {
           terms.read(id, slices[column]);
         }
         row[column] = id == Terms.UNBOUND ? null : slices[column];

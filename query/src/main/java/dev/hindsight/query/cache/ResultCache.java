@@ -263,7 +263,9 @@ public final class ResultCache implements QueryRunner {
       Slice slice = new Slice();
       for (int i = 0; i < columns.length && !footprint.isTooLarge(); i++) {
         columns[i] = Arrays.copyOf(columns[i], rows + count);
+        int[][] alone = {more[i]};
         for (int row = 0; row < count; row++) {
+          theirs.readAhead(alone, row, count);
           if (more[i][row] != Terms.UNBOUND) {
             theirs.read(more[i][row], slice);
             columns[i][rows + row] = terms.intern(slice.array(), slice.offset(), slice.length());

@@ -115,7 +115,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
               Batch.unit(plan.built().slots()),
               batch -> {
                 resultRows += batch.size();
-                willRead(batch, outputs, 0);
                 sink.rows(batch.columns(outputs), batch.size(), this);
                 spend((long) batch.size() * outputs.length);
                 return true;

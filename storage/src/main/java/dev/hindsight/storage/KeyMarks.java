@@ -1,0 +1,43 @@
+package dev.hindsight.storage;
+
+import dev.hindsight.storage.Tables.Ints;
+
+/**
+ * Says of nearly every list that a layer has no row in it, with one read of memory. A list is a
+ * predicate with a subject, or with an object. Each sets four bits of one word.
+ */
+final class KeyMarks {
+  /** About one look-up in a hundred is then in vain. */
+  private static final int KEYS_PER_WORD = 2;
+
+  private final Ints words;
+
+  KeyMarks(long keys, Tables tables) {
+    words = tables.ints(Math.toIntExact(keys / KEYS_PER_WORD + 1));
+  }
+
+  /** Of a list, by the ids of its terms. It is the same for every layer. */
+  static long hash(int predicate, boolean backward, int key) {
+    long hash =
+        ((long) (backward ? -predicate : predicate) << Integer.SIZE | key) * 0x9E37_79B9_7F4A_7C15L;
+    return (hash ^ hash >>> Integer.SIZE) * 0xD6E8_FEB8_6659_FD93L;
+  }
+
+  void add(long hash) {
+    words.set(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
+  }
+
+  /** 1 if the layer may have the list, or else 0. A branch would stop misses from overlapping. */
+  int test(long hash) {
+    return (int) ((Integer.toUnsignedLong(bitsOf(hash) & ~words.get(wordOf(hash))) - 1) >>> 63);
+  }
+
+  private int wordOf(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
+  }
+
+  private static int bitsOf(long hash) {
+    int low = (int) hash;
+    return 1 << (low >>> 12) | 1 << (low >>> 17) | 1 << (low >>> 22) | 1 << (low >>> 27);
+  }
+}

@@ -1,0 +1,359 @@
+package dev.hindsight.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quick way to read what joins mostly ask for: a list, that is, the triples of a predicate with
+ * one subject or one object. Its values are copied from the bottom segment, and corrected by the
+ * few {@link ListChanges} above it. Every other pattern goes to a {@link StackCursor}.
+ */
+final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
+  /** More are not worth sorting, since the reader may want only the first. */
+  private static final int MOST_CHANGES = 2048;
+
+  private static final int FEW_KEYS = 8;
+  private static final int ROWS_BETWEEN_PAUSES = 256;
+
+  private final Stack stack;
+  private final Segment bottom;
+  private final @Nullable GraphFilter readable;
+
+  /** Whether some of the bottom segment's graphs may be hidden or cleared. */
+  private final boolean testsGraphs;
+
+  private Runnable pause = () -> {};
+  private boolean byObject;
+  private @Nullable StackCursor general;
+  private @Nullable ListChanges changes;
+  private int @Nullable [] unwanted;
+
+  // The lists that have been looked up, all of one predicate and direction.
+  private KeyRanges ranges = new KeyRanges(FEW_KEYS);
+  private int[] changedLevels = new int[FEW_KEYS];
+  private int prepared;
+  private int predicate;
+  private boolean backward;
+  private Adjacency index;
+
+  /** Whether the last seek went to the general cursor. */
+  private boolean handedOver;
+
+  // The list being read.
+  private int entry;
+  private int row;
+  private int lastValue;
+  private int changeCount;
+  private boolean started;
+  private int nextMentioned;
+  private int nextHeld;
+  private int unpaused;
+
+  private ListCursor(Stack stack, Segment bottom, @Nullable GraphFilter readable) {
+    this.stack = stack;
+    this.bottom = bottom;
+    this.readable = readable;
+    testsGraphs = readable != null || stack.clearsAbove(0);
+    index = bottom.forward;
+  }
+
+  /** The best cursor for a stack. */
+  static ShardView.Cursor on(Stack stack, @Nullable GraphFilter readable) {
+    return stack.layers.length > 0
+            && stack.layers.length <= Integer.SIZE
+            && stack.layers[0] instanceof Segment bottom
+            && stack.links[0].base == 0
+            && !bottom.hasDeletions
+            && stack.floor() == 0
+        ? new ListCursor(stack, bottom, readable)
+        : new StackCursor(stack, readable);
+  }
+
+  @Override
+  public void preferObjectOrder() {
+    byObject = true;
+  }
+
+  @Override
+  public void pauseWith(Runnable pause) {
+    this.pause = pause;
+  }
+
+  @Override
+  public void prepare(
+      int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {
+    if (to - from > changedLevels.length) {
+      ranges =
+          new KeyRanges(to - from > 4 * FEW_KEYS ? Math.max(PREPARED, to - from) : 4 * FEW_KEYS);
+      changedLevels = new int[ranges.keys.length];
+    }
+    boolean keyedByObject = subjects == null && pattern[0] == ShardView.ANY;
+    boolean valued = !keyedByObject && (objects != null || pattern[2] != ShardView.ANY);
+    int count = 0;
+    for (int at = from; at < to && pattern[1] > 0; at++) {
+      int object = objects == null ? pattern[2] : objects[at];
+      int key = keyedByObject ? object : subjects == null ? pattern[0] : subjects[at];
+      int value = valued ? object : 0;
+      if (key > 0 && (!valued || value > 0) && (count == 0 || !isEntry(count - 1, key, value))) {
+        ranges.keys[count] = key;
+        ranges.values[count++] = value;
+      }
+    }
+    lookUp(pattern[1], keyedByObject, count);
+  }
+
+  private boolean isEntry(int at, int key, int value) {
+    return ranges.keys[at] == key && ranges.values[at] == value;
+  }
+
+  private void lookUp(int wantedPredicate, boolean keyedByObject, int count) {
+    predicate = wantedPredicate;
+    backward = keyedByObject;
+    index = backward ? bottom.backward : bottom.forward;
+    prepared = count;
+    entry = 0;
+    Arrays.fill(changedLevels, 0, count, 0);
+    for (int level = 1; level < stack.layers.length; level++) {
+      stack.links[level].markLists(predicate, backward, ranges.keys, count, changedLevels, level);
+    }
+    int part = index.findPart(predicate);
+    if (part >= 0) {
+      ranges.find(index, index.parts[part], count, testsGraphs);
+    } else {
+      Arrays.fill(ranges.starts, 0, count, 0);
+      Arrays.fill(ranges.ends, 0, count, 0);
+    }
+  }
+
+  @Override
+  public void seekTriples(int subject, int wantedPredicate, int object, int @Nullable [] graphs) {
+    handedOver =
+        graphs != null
+            || wantedPredicate == ShardView.ANY
+            || (subject | object) == ShardView.ANY
+            || !seekList(subject, wantedPredicate, object);
+    if (handedOver) {
+      general().seekTriples(subject, wantedPredicate, object, graphs);
+    }
+  }
+
+  /** False if the list has too many changes. */
+  private boolean seekList(int subject, int wantedPredicate, int object) {
+    boolean keyedByObject = subject == ShardView.ANY;
+    int key = keyedByObject ? object : subject;
+    int value = keyedByObject ? 0 : object;
+    int at = wantedPredicate == predicate && keyedByObject == backward ? entry : prepared;
+    while (at < prepared && !isEntry(at, key, value)) {
+      at++;
+    }
+    if (at < prepared) {
+      entry = at;
+    } else {
+      ranges.keys[0] = key;
+      ranges.values[0] = value;
+      lookUp(wantedPredicate, keyedByObject, 1);
+    }
+    row = ranges.starts[entry];
+    started = false;
+    changeCount = 0;
+    return changedLevels[entry] == 0 || seekChanges(subject, object);
+  }
+
+  private boolean seekChanges(int subject, int object) {
+    changes = changes == null ? new ListChanges(stack, readable, pause) : changes;
+    long count = changes.seek(changedLevels[entry], subject, predicate, object);
+    changeCount = (int) count;
+    return count <= MOST_CHANGES;
+  }
+
+  @Override
+  public void seekQuads(int subject, int wantedPredicate, int object, int @Nullable [] graphs) {
+    handedOver = true;
+    general().seekQuads(subject, wantedPredicate, object, graphs);
+  }
+
+  private StackCursor general() {
+    if (general == null) {
+      general = new StackCursor(stack, readable);
+      general.pauseWith(pause);
+      if (byObject) {
+        general.preferObjectOrder();
+      }
+    }
+    return general;
+  }
+
+  @Override
+  public int next(
+      int @Nullable [] subjects,
+      int @Nullable [] predicates,
+      int @Nullable [] objects,
+      int @Nullable [] graphs,
+      int from,
+      int to) {
+    if (handedOver) {
+      return general().next(subjects, predicates, objects, graphs, from, to);
+    }
+    int[] keys = backward ? objects : subjects;
+    int[] values = backward ? subjects : objects;
+    int end;
+    if (!started && changeCount == 0 && !testsGraphs && ranges.ends[entry] - row <= 1) {
+      end = Math.min(to, from + ranges.ends[entry] - row);
+      row += end - from;
+      if (values != null && end > from) {
+        values[from] = ranges.firstValues[entry];
+      }
+    } else {
+      end = values == null ? from + (int) pass(to - from) : read(values, from, to);
+    }
+    if (keys != null) {
+      Arrays.fill(keys, from, end, ranges.keys[entry]);
+    }
+    if (predicates != null) {
+      Arrays.fill(predicates, from, end, predicate);
+    }
+    return end - from;
+  }
+
+  /** Passes over so many values, or all that are left, and counts them. */
+  private long pass(long most) {
+    unwanted = unwanted == null ? new int[PREPARED] : unwanted;
+    long count = 0;
+    for (int read = PREPARED; read == PREPARED && count < most; count += read) {
+      read = read(unwanted, 0, (int) Math.min(PREPARED, most - count));
+    }
+    return count;
+  }
+
+  private void start() {
+    if (!started) {
+      started = true;
+      lastValue = 0;
+      if (changeCount > 0) {
+        nextMentioned = 0;
+        nextHeld = 0;
+        requireNonNull(changes).read(changeCount, backward, this);
+      }
+    }
+  }
+
+  /** Returns the index after the last value. */
+  private int read(int[] into, int from, int to) {
+    start();
+    int end = ranges.ends[entry];
+    int at = from;
+    while (at < to && row < end) {
+      int count = Math.min(Math.min(to - at, end - row), ROWS_BETWEEN_PAUSES);
+      index.values.read(row, into, at, at + count);
+      int kept = testsGraphs ? dropHidden(into, at, at + count) : at + count;
+      row += count;
+      kept = bottom.repeatsTriples ? dropRepeats(into, at, kept) : kept;
+      at = changeCount > 0 ? dropMentioned(into, at, kept) : kept;
+      pace(count);
+    }
+    if (changeCount > 0 && row == end) {
+      ListChanges newer = requireNonNull(changes);
+      int count = Math.min(to - at, newer.heldCount - nextHeld);
+      System.arraycopy(newer.held, nextHeld, into, at, count);
+      nextHeld += count;
+      at += count;
+    }
+    return at;
+  }
+
+  private void pace(int rows) {
+    unpaused += rows;
+    if (unpaused >= ROWS_BETWEEN_PAUSES) {
+      unpaused = 0;
+      pause.run();
+    }
+  }
+
+  private int dropHidden(int[] values, int from, int to) {
+    int kept = from;
+    for (int at = from; at < to; at++) {
+      values[kept] = values[at];
+      kept += stack.shows(0, graphOf(row + at - from), readable) ? 1 : 0;
+    }
+    return kept;
+  }
+
+  private int graphOf(int ofRow) {
+    return bottom.graphOrdinals[index.tag(ofRow) >>> 1];
+  }
+
+  /** The graphs of a triple lie side by side. */
+  private int dropRepeats(int[] values, int from, int to) {
+    int kept = from;
+    int last = lastValue;
+    for (int at = from; at < to; at++) {
+      int value = values[at];
+      values[kept] = value;
+      kept += (last - value) >>> 31;
+      last = value;
+    }
+    lastValue = last;
+    return kept;
+  }
+
+  private int dropMentioned(int[] values, int from, int to) {
+    int[] mentioned = requireNonNull(changes).mentioned;
+    int kept = from;
+    for (int at = from; at < to; at++) {
+      while (mentioned[nextMentioned] < values[at]) {
+        nextMentioned++;
+      }
+      values[kept] = values[at];
+      kept += mentioned[nextMentioned] == values[at] ? 0 : 1;
+    }
+    return kept;
+  }
+
+  @Override
+  public boolean holds(int value, IntPredicate graphs) {
+    int end = ranges.ends[entry];
+    for (int at = index.values.lowerBound(ranges.starts[entry], end, value);
+        at < end && index.values.get(at) == value;
+        at++) {
+      if (stack.shows(0, graphOf(at), readable) && graphs.test(graphOf(at))) {
+        return true;
+      }
+      pace(1);
+    }
+    return false;
+  }
+
+  @Override
+  public long estimate() {
+    return handedOver ? general().estimate() : (long) ranges.ends[entry] - row + changeCount;
+  }
+
+  @Override
+  public void skip(long matches) {
+    if (handedOver) {
+      general().skip(matches);
+      return;
+    }
+    start();
+    int below = (int) Math.min(matches, ranges.ends[entry] - row);
+    row += below;
+    if (changeCount > 0) {
+      nextHeld = (int) Math.min(requireNonNull(changes).heldCount, nextHeld + matches - below);
+    }
+  }
+
+  @Override
+  public long skipAll() {
+    if (!handedOver && !started && ranges.ends[entry] - row > ROWS_BETWEEN_PAUSES) {
+      // That one can count a long list without reading it.
+      handedOver = true;
+      int key = ranges.keys[entry];
+      general()
+          .seekTriples(backward ? 0 : key, predicate, backward ? key : ranges.values[entry], null);
+    }
+    return handedOver ? general().skipAll() : pass(Long.MAX_VALUE);
+  }
+}
