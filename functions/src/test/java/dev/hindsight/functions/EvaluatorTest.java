@@ -3,6 +3,7 @@ package dev.hindsight.functions;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Expression;
@@ -236,12 +237,38 @@ class EvaluatorTest {
     Aggregate count =
         new Aggregate(1, Aggregate.Kind.COUNT, true, false, List.of(new Operand.Variable(0)), "");
     Accumulator accumulator = Accumulator.compile(count).get();
-    int[][] columns = {IntStream.rangeClosed(1, 10_000).toArray()};
+    int[][] columns = {IntStream.rangeClosed(1, 10_000).map(i -> 32 * i).toArray()};
     scope.checkpointsLeft = 10;
 
     assertThrows(
         HindsightException.class,
         () -> IntStream.range(0, 10_000).forEach(row -> accumulator.add(scope, columns, row, 0)));
+  }
+
+  @Test
+  void aLargeSetOfDistinctValuesIsChargedForItsSuccessorBeforeItGrows() {
+    Aggregate count =
+        new Aggregate(1, Aggregate.Kind.COUNT, true, false, List.of(new Operand.Variable(0)), "");
+    Accumulator scattered = Accumulator.compile(count).get();
+    Accumulator dense = Accumulator.compile(count).get();
+    int values = 1_100_000;
+    long chargedBefore = 0;
+    int largeGrowths = 0;
+    for (int value = 1; value <= values; value++) {
+      scope.checkpointsLeft = Integer.MAX_VALUE;
+      scattered.add(scope, new int[][] {{-64 * value}}, 0, 0);
+      // Only growing passes checkpoints, and it holds the old table and the new.
+      if (scope.checkpointsLeft < Integer.MAX_VALUE && scattered.bytesUsed() > 32 << 20) {
+        largeGrowths++;
+        assertTrue(chargedBefore >= 1.49 * scattered.bytesUsed());
+      }
+      chargedBefore = value % 8192 == 1 ? scattered.bytesUsed() : chargedBefore;
+      dense.add(scope, new int[][] {{value}}, 0, 0);
+    }
+    assertEquals(1, largeGrowths);
+    assertTrue(dense.bytesUsed() < 2L * values);
+    scope.assertIs(Integer.toString(values), scattered.result(scope, 0));
+    scope.assertIs(Integer.toString(values), dense.result(scope, 0));
   }
 
   @Test

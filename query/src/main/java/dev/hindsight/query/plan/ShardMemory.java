@@ -16,8 +16,8 @@ import java.util.List;
  * @param subjects the distinct subjects of the pattern in a shard; likewise the objects
  */
 record ShardMemory(Pattern pattern, long triples, long subjects, long objects) {
-  /** A DISTINCT aggregate keeps two ids for each value, in a table that is at most half full. */
-  private static final int BYTES_PER_DISTINCT_VALUE = 16;
+  /** A DISTINCT aggregate needs no less, with a bit for each value in a table at most half full. */
+  private static final int BYTES_PER_DISTINCT_VALUE = 1;
 
   /**
    * Gives 0 unless the body is a scan of whole predicates in one store. Behind a join or a filter
