@@ -2,8 +2,11 @@ package dev.hindsight.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.bench.driver.Endpoint;
+import dev.hindsight.bench.survey.Server;
 import dev.hindsight.bench.survey.Survey;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -19,8 +22,8 @@ import picocli.CommandLine.Spec;
     name = "survey",
     mixinStandardHelpOptions = true,
     description = {
-      "Time exports, aggregates, paths, text filters, long lists, updates and loads, one at a time.",
-      "It loads 11 triples for each item and leaves them there, so use a scratch cluster."
+      "Time exports, aggregates, graphs, paths, text filters, long lists, updates and loads, one at a time.",
+      "It loads 12 triples for each item and leaves them there, so use a scratch cluster."
     })
 final class SurveyCommand implements Callable<Integer> {
   private static final int MIN_ITEMS = 100;
@@ -48,12 +51,27 @@ final class SurveyCommand implements Callable<Integer> {
   @Option(names = "--only", paramLabel = "REGEX", description = "Only the tasks whose names match.")
   Pattern only = Pattern.compile("");
 
+  @Option(
+      names = "--peer",
+      paramLabel = "URL",
+      description = "Another engine's SPARQL endpoint, which gets the same data and takes turns.")
+  @Nullable URI peer;
+
+  @Option(
+      names = "--peer-data",
+      paramLabel = "PATH",
+      description = "The peer's Graph Store Protocol. Default: Virtuoso's, /sparql-graph-crud.")
+  String peerData = "/sparql-graph-crud";
+
   @Override
   public Integer call() throws IOException {
     if (sizes.stream().anyMatch(size -> size < MIN_ITEMS)) {
       throw new IllegalArgumentException("--items is at least " + MIN_ITEMS);
     }
-    new Survey(server.endpoints().getFirst(), stores, Duration.ofSeconds(seconds))
+    new Survey(
+            new Server.Gateway(server.endpoints().getFirst(), stores),
+            peer == null ? null : new Server.Peer(new Endpoint(peer, null, null), peerData),
+            Duration.ofSeconds(seconds))
         .run(sizes, only, requireNonNull(spec).commandLine().getOut());
     return 0;
   }

@@ -120,10 +120,11 @@ public final class Endpoint {
   }
 
   /** Posts a body to a path beside the query path, and copies the response as it arrives. */
-  public void post(String relative, String contentType, byte[] body, OutputStream answer)
+  public void post(
+      String relative, String contentType, String accept, byte[] body, OutputStream answer)
       throws IOException {
     HttpURLConnection connection = open(address.resolve(relative));
-    connection.setRequestProperty("Accept", "*/*");
+    connection.setRequestProperty("Accept", accept);
     try (InputStream in = send(connection, contentType, out -> out.write(body))) {
       in.transferTo(answer);
     }

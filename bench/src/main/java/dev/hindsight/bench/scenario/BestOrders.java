@@ -91,7 +91,8 @@ public final class BestOrders {
 
   private Reads analyze(Endpoint gateway, ModelTraffic.Draw draw) throws IOException {
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    gateway.post("explain?analyze=true" + options, Endpoint.FORM, draw.query().form(), answer);
+    gateway.post(
+        "explain?analyze=true" + options, Endpoint.FORM, "*/*", draw.query().form(), answer);
     JsonNode actual = new ObjectMapper().readTree(answer.toByteArray()).path("actual");
     return new Reads(actual.path("indexLookups").asLong(), actual.path("indexEntries").asLong());
   }

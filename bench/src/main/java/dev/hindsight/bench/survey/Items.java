@@ -24,13 +24,30 @@ record Items(String namespace, int count) {
     return count / GROUPS;
   }
 
+  /** How many named graphs there are, one for each of the first items. */
+  int documents() {
+    return count / 10;
+  }
+
+  /** One of them, as it stands in an update. */
+  static String document(int number, int edition) {
+    return "GRAPH d:%d { i:%d :title '%s'; :edition %d; :cites i:%d }"
+        .formatted(number, number, name(number), edition, number / 2);
+  }
+
   IntStream all() {
     return IntStream.range(0, count);
   }
 
   /** Valid in Turtle and in SPARQL. */
   String prologue() {
-    return "PREFIX : <" + namespace + "> PREFIX i: <" + namespace + "item/> ";
+    return "PREFIX : <"
+        + namespace
+        + "> PREFIX i: <"
+        + namespace
+        + "item/> PREFIX d: <"
+        + namespace
+        + "doc/> ";
   }
 
   /** The items that leave {@code part} when divided by {@code parts}, as Turtle. */

@@ -2,51 +2,61 @@ package dev.hindsight.bench.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.bench.driver.Endpoint;
 import dev.hindsight.bench.survey.Task.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads items of each size, times every task on them, and prints a table. */
 public final class Survey {
-  private final Endpoint endpoint;
-  private final List<String> stores;
+  /** Items in each file that is loaded at the start, and graphs in each update. */
+  private static final int FILE_ITEMS = 100_000;
+
+  private static final int UPDATE_GRAPHS = 200;
+  private static final int LEAST_PARTS = 2;
+
+  private final Server server;
+  private final @Nullable Server peer;
   private final Duration each;
 
   /**
    * Prepares a survey.
    *
-   * @param stores the items are dealt out among these
-   * @param each a task is repeated until it has taken this long at one size
+   * @param peer takes turns with the server. A request that it fails or gets wrong is only noted
+   * @param each a task is repeated until it has taken this long at one size, on each server
    */
-  public Survey(Endpoint endpoint, List<String> stores, Duration each) {
-    this.endpoint = endpoint;
-    this.stores = stores;
+  public Survey(Server server, @Nullable Server peer, Duration each) {
+    this.server = server;
+    this.peer = peer;
     this.each = each;
   }
 
-  /** Runs the tasks whose names match. It throws at the first wrong or missing answer. */
+  /** Runs the tasks whose names match. It throws at the server's first wrong or missing answer. */
   public void run(List<Integer> sizes, Pattern only, PrintWriter out) throws IOException {
     List<Items> inputs = new ArrayList<>();
     for (int size : sizes) {
       Items items = new Items("urn:survey:" + System.currentTimeMillis() + "/", size);
-      for (int part = 0; part < stores.size(); part++) {
-        load(items.turtle(part, stores.size()), "ttl", stores.get(part));
+      fill(server, items);
+      if (peer != null) {
+        fill(peer, items);
       }
       inputs.add(items);
     }
     out.print("| Median in ms (runs) |");
-    sizes.forEach(size -> out.printf(Locale.ROOT, " N = %,d |", size));
-    out.println("\n|---|" + "---:|".repeat(sizes.size()));
+    sizes.forEach(
+        size ->
+            out.printf(
+                Locale.ROOT, peer == null ? " N = %,d |" : " N = %,d | Peer | Ratio |", size));
+    out.println("\n|---|" + "---:|".repeat(sizes.size() * (peer == null ? 1 : 3)));
     List<List<Task>> tasks = inputs.stream().map(Tasks::of).toList();
     for (int index = 0; index < tasks.getFirst().size(); index++) {
       String name = tasks.getFirst().get(index).name();
@@ -63,78 +73,115 @@ public final class Survey {
     }
   }
 
+  private static void fill(Server target, Items items) throws IOException {
+    int parts = Math.max(LEAST_PARTS, Math.ceilDiv(items.count(), FILE_ITEMS));
+    for (int part = 0; part < parts; part++) {
+      target.load(items.turtle(part, parts), "ttl", part);
+    }
+    for (int from = 0; from < items.documents(); from += UPDATE_GRAPHS) {
+      target.update(
+          items.prologue()
+              + IntStream.range(from, Math.min(items.documents(), from + UPDATE_GRAPHS))
+                  .mapToObj(number -> Items.document(number, 0))
+                  .collect(Collectors.joining("\n", "INSERT DATA { ", " }")));
+    }
+  }
+
+  /** The runs of one task on one server. */
+  private final class Timings {
+    final List<Long> nanos = new ArrayList<>();
+    long spentNanos;
+
+    boolean isDone() {
+      return !nanos.isEmpty() && spentNanos >= each.toNanos();
+    }
+
+    void run(Server target, Task task, Items items) throws IOException {
+      long start = System.nanoTime();
+      nanos.add(send(target, task.requests().apply(nanos.size() + 1), items));
+      spentNanos += System.nanoTime() - start;
+    }
+
+    double millis() {
+      return nanos.stream().sorted().toList().get(nanos.size() / 2) / 1e6;
+    }
+
+    @Override
+    public String toString() {
+      return String.format(
+          Locale.ROOT, millis() < 10 ? "%.2f (%,d)" : "%,.0f (%,d)", millis(), nanos.size());
+    }
+  }
+
   private String measure(Task task, Items items) throws IOException {
-    List<Long> times = new ArrayList<>();
-    long end = System.nanoTime() + each.toNanos();
-    do {
+    Timings own = new Timings();
+    Timings other = new Timings();
+    String failure = null;
+    while (!own.isDone() || (peer != null && failure == null && !other.isDone())) {
+      if (peer != null && failure == null && other.spentNanos < own.spentNanos) {
+        try {
+          other.run(peer, task, items);
+        } catch (IOException failed) {
+          failure = failed instanceof WrongAnswer ? "wrong" : "fails";
+        }
+        continue;
+      }
       try {
-        times.add(send(task.requests().apply(times.size() + 1), items));
+        own.run(server, task, items);
       } catch (IOException failed) {
         throw new IOException(
             task.name() + ", N = " + items.count() + ": " + failed.getMessage(), failed);
       }
-    } while (System.nanoTime() - end < 0);
-    Collections.sort(times);
-    double millis = times.get(times.size() / 2) / 1e6;
-    return String.format(
-        Locale.ROOT, millis < 10 ? "%.2f (%,d)" : "%,.0f (%,d)", millis, times.size());
+    }
+    if (peer == null) {
+      return own.toString();
+    }
+    return failure != null
+        ? own + " | " + failure + " |"
+        : String.format(Locale.ROOT, "%s | %s | %.2f", own, other, own.millis() / other.millis());
   }
 
   /** Returns the nanoseconds that the request took, without those of a later check. */
-  private long send(Request request, Items items) throws IOException {
+  private static long send(Server target, Request request, Items items) throws IOException {
     return switch (request) {
       case Request.Rows(String query, String format, long names) -> {
         MarkCounter answer = new MarkCounter();
-        long nanos = query(items.prologue() + query, format, answer);
+        long nanos = target.query(items.prologue() + query, format, answer);
         require(names, answer.marks);
         yield nanos;
       }
       case Request.Table(String query, List<String> lines) -> {
         ByteArrayOutputStream answer = new ByteArrayOutputStream();
-        long nanos = query(items.prologue() + query, "csv", answer);
-        require(lines, answer.toString(UTF_8).lines().skip(1).toList());
+        long nanos = target.query(items.prologue() + query, "csv", answer);
+        require(lines, answer.toString(UTF_8).replace("\"", "").lines().skip(1).toList());
         yield nanos;
       }
       case Request.Update(String text, Request.Table check) -> {
-        long nanos =
-            post(
-                "update",
-                "application/sparql-update",
-                items.prologue() + text,
-                OutputStream.nullOutputStream());
-        send(check, items);
+        long nanos = target.update(items.prologue() + text);
+        send(target, check, items);
         yield nanos;
       }
+      case Request.After(Request first, Request timed) -> {
+        send(target, first, items);
+        yield send(target, timed, items);
+      }
       case Request.Load(String text, String format, Request.Table check) -> {
-        long nanos = load(text, format, stores.getFirst());
-        send(check, items);
+        long nanos = target.load(text, format, 0);
+        send(target, check, items);
         yield nanos;
       }
     };
   }
 
-  private long query(String text, String format, OutputStream answer) throws IOException {
-    return post("sparql?cache=off&format=" + format, "application/sparql-query", text, answer);
-  }
-
-  private long load(String text, String format, String store) throws IOException {
-    return post(
-        "load?format=" + format + "&store=" + URLEncoder.encode(store, UTF_8),
-        "application/octet-stream",
-        text,
-        OutputStream.nullOutputStream());
-  }
-
-  private long post(String path, String type, String text, OutputStream answer) throws IOException {
-    byte[] body = text.getBytes(UTF_8);
-    long start = System.nanoTime();
-    endpoint.post(path, type, body, answer);
-    return System.nanoTime() - start;
+  private static final class WrongAnswer extends IOException {
+    WrongAnswer(String message) {
+      super(message);
+    }
   }
 
   private static void require(Object expected, Object actual) throws IOException {
     if (!expected.equals(actual)) {
-      throw new IOException("a wrong answer: " + actual + " in place of " + expected);
+      throw new WrongAnswer("a wrong answer: " + actual + " in place of " + expected);
     }
   }
 

@@ -20,6 +20,9 @@ record Task(String name, IntFunction<Request> requests) {
     /** An update, and a query that shows afterwards that it worked. */
     record Update(String text, Table check) implements Request {}
 
+    /** A request that needs another before it, which is not timed. */
+    record After(Request first, Request timed) implements Request {}
+
     /** A bulk load, checked likewise. */
     record Load(String text, String format, Table check) implements Request {}
   }

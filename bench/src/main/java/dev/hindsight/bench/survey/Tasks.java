@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The requests of a survey, with their expected answers. */
 final class Tasks {
@@ -24,6 +25,7 @@ final class Tasks {
     tasks.exports();
     tasks.aggregates();
     tasks.analyses();
+    tasks.graphs();
     tasks.paths();
     tasks.textFilters();
     tasks.updates();
@@ -71,6 +73,11 @@ final class Tasks {
   }
 
   private void aggregates() {
+    rows(
+        "CONSTRUCT with GROUP BY",
+        "CONSTRUCT { :g7 :has ?n } { ?s :group :g7; :name ?n } GROUP BY ?n",
+        "nt",
+        count(item -> item % Items.GROUPS == 7));
     table("COUNT of a predicate", "SELECT (COUNT(*) AS ?c) { ?s :value ?v }", items.count());
     table(
         "SUM of a predicate",
@@ -99,11 +106,7 @@ final class Tasks {
         "GROUP BY with a trailing VALUES",
         "SELECT (COUNT(DISTINCT ?n) AS ?c) { ?s :parent ?p; :name ?n } GROUP BY ?p VALUES ?p { i:1 }",
         count(item -> item == 3 || item == 4));
-    rows(
-        "Look-up under GRAPH ?g with OPTIONAL",
-        "SELECT ?n { GRAPH ?g { i:1 :name ?n OPTIONAL { i:1 :next ?x } } }",
-        "json",
-        1);
+
     table(
         "COUNT for each predicate",
         "SELECT (COUNT(*) AS ?c) { ?s ?p ?o } GROUP BY ?p ORDER BY DESC(?p = :value) LIMIT 1",
@@ -128,6 +131,42 @@ final class Tasks {
         items.count());
   }
 
+  private void graphs() {
+    ofDocument("Read one of N/10 graphs", "SELECT * { GRAPH d:# { ?s ?p ?o } }");
+    table(
+        "List 10 of N/10 graphs",
+        "SELECT (COUNT(*) AS ?c) { SELECT ?g { GRAPH ?g {} } LIMIT 10 }",
+        10);
+    underGraph("OPTIONAL", "i:# :title ?n OPTIONAL { i:# :edition ?e }");
+    underGraph("UNION", "{ i:# :title ?n } UNION { i:# :edition ?e }");
+    underGraph("BIND", "i:# :title ?t BIND(STR(?t) AS ?n)");
+    underGraph("MINUS", "?s :title ?n; :cites i:0 MINUS { ?s :cites ?s }");
+    underGraph("a path", "i:# :cites+ ?x; :title ?n");
+    underGraph("a subquery", "SELECT DISTINCT ?n { i:# :title ?n }");
+    add(
+        "Replace one of N/10 graphs",
+        run -> {
+          int number = run % items.documents();
+          return new Request.Update(
+              "CLEAR GRAPH d:%d ; INSERT DATA { %s }"
+                  .formatted(number, Items.document(number, run)),
+              number("SELECT ?e { i:%d :edition ?e }".formatted(number), run));
+        });
+  }
+
+  private void underGraph(String name, String body) {
+    ofDocument("Look-up under GRAPH ?g with " + name, "SELECT ?n { GRAPH ?g { " + body + " } }");
+  }
+
+  /** A query with one name in its answer. Each run puts another document's number for "#". */
+  private void ofDocument(String name, String query) {
+    add(
+        name,
+        run ->
+            new Request.Rows(
+                query.replace("#", Integer.toString(run % items.documents())), "json", 1));
+  }
+
   private void paths() {
     table("Path of N/100 steps", "SELECT (COUNT(*) AS ?c) { i:0 :next+ ?x }", items.depth());
     table(
@@ -149,6 +188,40 @@ final class Tasks {
         "Conditional update of N/100 items",
         "?s :group :g7",
         count(item -> item % Items.GROUPS == 7));
+    int operations = Math.max(2, items.count() / 250);
+    add(
+        "N/250 conditional updates in one request",
+        run ->
+            new Request.Update(
+                IntStream.range(0, operations)
+                    .mapToObj(
+                        item ->
+                            "DELETE { GRAPH :counts { i:# :runs ?old } } INSERT { GRAPH :counts { i:# :runs %d } } WHERE { i:# :value ?v OPTIONAL { GRAPH :counts { i:# :runs ?old } } }"
+                                .formatted(run)
+                                .replace("#", Integer.toString(item)))
+                    .collect(Collectors.joining(" ;\n")),
+                number("SELECT (SUM(?r) AS ?c) { ?s :runs ?r }", (long) run * operations)));
+    Request.Update fill =
+        inGraph(
+            "INSERT { GRAPH :source { ?s :was ?n } } WHERE { ?s :title ?n }",
+            "source",
+            items.documents());
+    Request.Update copy = inGraph("COPY :source TO :target", "target", items.documents());
+    add(
+        "INSERT WHERE of N/10 triples",
+        _ -> new Request.After(inGraph("DROP SILENT GRAPH :source", "source", 0), fill));
+    add("COPY of N/10 triples", run -> run == 1 ? new Request.After(fill, copy) : copy);
+    add(
+        "DELETE WHERE of N/10 triples",
+        _ ->
+            new Request.After(
+                fill, inGraph("DELETE WHERE { GRAPH :source { ?s :was ?n } }", "source", 0)));
+  }
+
+  /** An update that leaves a graph with so many triples. */
+  private static Request.Update inGraph(String text, String graph, long triples) {
+    return new Request.Update(
+        text, number("SELECT (COUNT(*) AS ?c) { GRAPH :" + graph + " { ?s ?p ?o } }", triples));
   }
 
   private void loads() {

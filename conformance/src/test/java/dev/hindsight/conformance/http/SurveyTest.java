@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.bench.driver.Endpoint;
+import dev.hindsight.bench.survey.Server;
 import dev.hindsight.bench.survey.Survey;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,7 +18,11 @@ class SurveyTest extends OnSmallCluster {
   @Test
   void everyTaskOfTheSurveyGetsItsExpectedAnswer() throws IOException {
     StringWriter table = new StringWriter();
-    new Survey(new Endpoint(URI.create(client.url()), null, null), List.of("a", "b"), Duration.ZERO)
+    new Survey(
+            new Server.Gateway(
+                new Endpoint(URI.create(client.url()), null, null), List.of("a", "b")),
+            null,
+            Duration.ZERO)
         .run(List.of(100, 12_000), Pattern.compile(""), new PrintWriter(table));
 
     assertTrue(
