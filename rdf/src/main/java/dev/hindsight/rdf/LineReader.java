@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class LineReader {
   private static final int BLOCK_BYTES = 1 << 20;
 
+  /** A block starts so small, since many documents are a few lines. */
+  private static final int FIRST_BYTES = 16 << 10;
+
   /** Room for the largest term, even if it is written wholly in two-character escapes. */
   private static final int MAX_LINE_BYTES = 4 * TermRules.MAX_TERM_BYTES;
 
@@ -27,7 +30,7 @@ final class LineReader {
   private static final int MAX_RESTORED_LINE_BYTES = 4 * MAX_LINE_BYTES;
 
   private static final class Block {
-    byte[] bytes = new byte[BLOCK_BYTES];
+    byte[] bytes = new byte[FIRST_BYTES];
     int length;
     long firstLine;
   }
@@ -159,6 +162,10 @@ final class LineReader {
         block.length = length + 1;
         ended = true;
         return;
+      }
+      if (length < BLOCK_BYTES) {
+        block.bytes = Arrays.copyOf(bytes, BLOCK_BYTES);
+        continue;
       }
       // A carriage return in the last place may be half of a pair.
       int end = bytes[length - 1] == '\r' ? length - 1 : length;
