@@ -26,6 +26,11 @@ public interface Terms {
     }
   }
 
+  /** The ids from 1 to this one are in the order of their terms' bytes. */
+  default int sortedIds() {
+    return 0;
+  }
+
   default int intern(Term term) {
     return intern(term.bytes(), 0, term.bytes().length);
   }

@@ -40,18 +40,27 @@ record Moment(MomentType type, Civil local, String zone) {
    * their text, which a filter can compare without making their values.
    */
   static boolean isPlainDate(Term term) {
-    byte[] text = term.bytes();
-    if (term.kind() != TermKind.DATE || text.length != 11 || text[5] != '-' || text[8] != '-') {
-      return false;
+    return plainDate(term.bytes(), 0, term.bytes().length) >= 0;
+  }
+
+  /** The digits of such a term as one number, or -1. */
+  static int plainDate(byte[] term, int at, int length) {
+    if (length != 11
+        || term[at] != TermKind.DATE.tag()
+        || term[at + 5] != '-'
+        || term[at + 8] != '-') {
+      return -1;
     }
-    int year = digits(text, 1, 5);
-    int month = digits(text, 6, 8);
-    int day = digits(text, 9, 11);
-    return year >= 0
-        && month >= 1
-        && month <= 12
-        && day >= 1
-        && day <= Month.of(month).length(Year.isLeap(year));
+    int year = digits(term, at + 1, at + 5);
+    int month = digits(term, at + 6, at + 8);
+    int day = digits(term, at + 9, at + 11);
+    boolean valid =
+        year >= 0
+            && month >= 1
+            && month <= 12
+            && day >= 1
+            && day <= Month.of(month).length(Year.isLeap(year));
+    return valid ? (year * 100 + month) * 100 + day : -1;
   }
 
   /** The number that is written there, or -1. */

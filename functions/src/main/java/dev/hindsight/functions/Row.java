@@ -35,6 +35,10 @@ final class Row {
   }
 
   int id(int slot) {
+    return id(columns, slot, index);
+  }
+
+  static int id(int[][] columns, int slot, int index) {
     int[] column = slot < columns.length ? columns[slot] : null;
     return column == null ? Terms.UNBOUND : column[index];
   }

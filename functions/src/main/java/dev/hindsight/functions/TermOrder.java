@@ -55,6 +55,14 @@ public final class TermOrder {
     };
   }
 
+  /** Like {@link #ranks} but mostly quicker, and a rank may be any number that is not negative. */
+  public static int[] looseRanks(Terms terms, int[] ids, LongConsumer check) {
+    Runnable holding = () -> check.accept((long) BYTES_PER_ROW * ids.length);
+    holding.run();
+    int[] quick = new QuickRanks(terms, ids, holding).ranks();
+    return quick != null ? quick : ranks(terms, ids, ids.length, check);
+  }
+
   /**
    * A rank, from 0 to at most {@code count}, for each of the first ids. Equal values tie, and
    * unbound is lowest. Each distinct term is read and parsed once.

@@ -3,7 +3,6 @@ package dev.hindsight.operators;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,18 @@ final class MatchOperator implements Operator {
 
   private static final int[] NONE_DEAD = {};
 
+  /** The ids of constants that outlast a run, by place, and 0 for the others. */
+  private record KnownIds(ShardView.SortedTerms of, int[] ids) {}
+
   private final Plan.Match plan;
   private final List<Operand> operands;
   private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
   private final boolean repeatsVariable;
   private final boolean byObject;
+  private final boolean named;
+
+  /** All runs share it, and a lost update does no harm. */
+  private @Nullable KnownIds known;
 
   /**
    * Prepares a pattern.
@@ -42,14 +48,20 @@ final class MatchOperator implements Operator {
   MatchOperator(Plan.Match plan, boolean byObject) {
     this.byObject = byObject;
     this.plan = plan;
+    named = plan.graph() != null;
     operands = plan.places();
     for (int place = 0; place < operands.size(); place++) {
       if (operands.get(place) instanceof Operand.Variable(int slot)) {
         slots[place] = slot;
       }
     }
-    int[] used = Arrays.stream(slots).filter(slot -> slot != NO_SLOT).toArray();
-    repeatsVariable = Arrays.stream(used).distinct().count() < used.length;
+    boolean repeats = false;
+    for (int place = 1; place < PLACES; place++) {
+      for (int earlier = 0; earlier < place; earlier++) {
+        repeats |= slots[place] != NO_SLOT && slots[place] == slots[earlier];
+      }
+    }
+    repeatsVariable = repeats;
   }
 
   @Override
@@ -144,7 +156,7 @@ final class MatchOperator implements Operator {
   }
 
   boolean isNamed() {
-    return plan.graph() != null;
+    return named;
   }
 
   /** Whether a constant stands at one of its ends. */
@@ -174,10 +186,27 @@ final class MatchOperator implements Operator {
     return slots[place] == NO_SLOT ? null : input.column(slots[place]);
   }
 
-  int[] constants(Run run) {
-    int[] ids = new int[PLACES];
+  /** The ids of the pattern's constants and parameters, by place. */
+  @SuppressWarnings("ReferenceEquality") // Only the very same object promises the same ids.
+  int[] constants(ShardRun run) {
+    ShardView.SortedTerms sorted = run.view().sortedTerms();
+    KnownIds earlier = known;
+    boolean holds = earlier != null && earlier.of == sorted;
+    int[] ids = earlier != null && holds ? earlier.ids.clone() : new int[PLACES];
+    int[] lasting = holds ? null : new int[PLACES];
     for (int place = 0; place < operands.size(); place++) {
-      ids[place] = run.constant(operands.get(place));
+      if (slots[place] == NO_SLOT && ids[place] == 0) {
+        Operand operand = operands.get(place);
+        ids[place] = run.constant(operand);
+        if (lasting != null
+            && operand instanceof Operand.Constant
+            && ids[place] <= sorted.count()) {
+          lasting[place] = Math.max(0, ids[place]);
+        }
+      }
+    }
+    if (lasting != null) {
+      known = new KnownIds(sorted, lasting);
     }
     return ids;
   }

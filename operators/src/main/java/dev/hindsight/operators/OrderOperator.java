@@ -211,33 +211,68 @@ final class OrderOperator implements Operator {
     }
     long sign = keys.get(key).descending() ? -1 : 1;
     long[] ranked =
-        Fiber.inOneGo((long) EFFORT_TO_RANK * count, () -> rank(run, values, sign, order, from));
+        Fiber.inOneGo(
+            (long) EFFORT_TO_RANK * count,
+            () -> rank(run, values, sign, order, from, needed - from));
     int start = 0;
-    for (int end = 1; end <= count && from + start < needed; end++) {
-      if (end == count || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
+    for (int end = 1; end <= ranked.length && from + start < needed; end++) {
+      if (end == ranked.length || ranked[end] >> Integer.SIZE != ranked[start] >> Integer.SIZE) {
         sort(run, all, order, from + start, from + end, key + 1);
         start = end;
       }
     }
   }
 
-  /** Orders some rows by their values, and returns each with its rank in the upper half. */
-  private static long[] rank(Run run, int[] values, long sign, int[] order, int from) {
+  /**
+   * Orders some rows by their values, and returns each with its rank in the upper half. It may
+   * leave out those that come after the wanted number, and tie with none of them.
+   */
+  private static long[] rank(Run run, int[] values, long sign, int[] order, int from, long wanted) {
     int[] ranks =
-        TermOrder.ranks(
+        TermOrder.looseRanks(
             run.terms(),
             values,
-            values.length,
             bytes -> {
               run.deadline().check();
               run.checkRoomFor(bytes);
             });
-    long[] ranked = new long[values.length];
-    Arrays.setAll(ranked, i -> ((sign * ranks[i]) << Integer.SIZE) | order[from + i]);
+    long worst =
+        wanted < ranks.length / 4 ? worstWanted(ranks, sign, (int) wanted) : Long.MAX_VALUE;
+    int count = 0;
+    for (int rank : ranks) {
+      count += sign * rank <= worst ? 1 : 0;
+    }
+    long[] ranked = new long[count];
+    for (int i = 0, kept = 0; kept < count; i++) {
+      ranked[kept] = ((sign * ranks[i]) << Integer.SIZE) | order[from + i];
+      kept += sign * ranks[i] <= worst ? 1 : 0;
+    }
     Arrays.sort(ranked);
     for (int i = 0; i < ranked.length; i++) {
       order[from + i] = (int) ranked[i];
     }
     return ranked;
+  }
+
+  /** The last of the first so many signed ranks. */
+  private static long worstWanted(int[] ranks, long sign, int wanted) {
+    if (wanted == 0) {
+      return Long.MIN_VALUE;
+    }
+    long[] best = new long[2 * wanted];
+    long worst = Long.MAX_VALUE;
+    int count = 0;
+    for (int rank : ranks) {
+      if (sign * rank < worst) {
+        best[count++] = sign * rank;
+      }
+      if (count == best.length) {
+        Arrays.sort(best);
+        count = wanted;
+        worst = best[wanted - 1];
+      }
+    }
+    Arrays.sort(best, 0, count);
+    return best[wanted - 1];
   }
 }

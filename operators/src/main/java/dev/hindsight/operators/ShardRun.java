@@ -84,6 +84,11 @@ public abstract class ShardRun extends Run implements Terms {
     }
   }
 
+  @Override
+  public final int sortedIds() {
+    return view.sortedTerms().count();
+  }
+
   /** A term's {@link Term#hash}, or {@link Footprint#ANY} for none. */
   public final long hash(int id) {
     if (id <= 0) {

@@ -27,6 +27,11 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
   }
 
   @Override
+  public SortedTerms sortedTerms() {
+    return whole.sortedTerms();
+  }
+
+  @Override
   public void warmFinds(long[] hashes, int count) {
     whole.warmFinds(hashes, count);
   }

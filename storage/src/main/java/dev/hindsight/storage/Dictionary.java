@@ -22,6 +22,7 @@ final class Dictionary {
   private static final int MARK_BITS = 6;
   private static final int MARK_MASK = (1 << MARK_BITS) - 1;
 
+  final ShardView.SortedTerms identity;
   private final SegmentBytes file;
   private final int size;
   private final int slotCount;
@@ -31,6 +32,7 @@ final class Dictionary {
   Dictionary(SegmentBytes file, Decoder metadata) {
     this.file = file;
     size = metadata.natural();
+    identity = new ShardView.SortedTerms(size);
     slotCount = slotsFor(size);
     blocks = new Column(file, metadata);
     slots = new Column(file, metadata);

@@ -17,6 +17,11 @@ final class EmptyView implements ShardView {
   }
 
   @Override
+  public SortedTerms sortedTerms() {
+    return SortedTerms.NONE;
+  }
+
+  @Override
   public void warmFinds(long[] hashes, int count) {}
 
   @Override

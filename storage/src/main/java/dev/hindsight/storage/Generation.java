@@ -126,6 +126,12 @@ final class Generation {
     }
 
     @Override
+    public SortedTerms sortedTerms() {
+      Segment largest = terms.largest();
+      return largest == null ? SortedTerms.NONE : largest.dictionary.identity;
+    }
+
+    @Override
     public void warmFinds(long[] hashes, int count) {
       if (terms.largest() != null) {
         touched += terms.largest().dictionary.warmFinds(hashes, count);

@@ -1,7 +1,5 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.storage.Tables.Ints;
-
 /**
  * Says of nearly every list that a layer has no row in it, with one read of memory. A list is a
  * predicate with a subject, or with an object. Each sets four bits of one word.
@@ -10,10 +8,13 @@ final class KeyMarks {
   /** About one look-up in a hundred is then in vain. */
   private static final int KEYS_PER_WORD = 2;
 
-  private final Ints words;
+  /** They lie in the heap, which is quicker to read. Larger layers get more wrong answers. */
+  private static final int MOST_WORDS = 8 << 20;
 
-  KeyMarks(long keys, Tables tables) {
-    words = tables.ints(Math.toIntExact(keys / KEYS_PER_WORD + 1));
+  private final int[] words;
+
+  KeyMarks(long keys) {
+    words = new int[(int) Math.min(MOST_WORDS, keys / KEYS_PER_WORD + 1)];
   }
 
   /** Of a list, by the ids of its terms. It is the same for every layer. */
@@ -24,12 +25,19 @@ final class KeyMarks {
   }
 
   void add(long hash) {
-    words.set(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
+    words[wordOf(hash)] |= bitsOf(hash);
+  }
+
+  /** Sets a bit in the mask of each hash whose list the layer may have. */
+  void mark(long[] hashes, int count, int[] masks, int bit) {
+    for (int i = 0; i < count; i++) {
+      masks[i] |= test(hashes[i]) << bit;
+    }
   }
 
   /** 1 if the layer may have the list, or else 0. A branch would stop misses from overlapping. */
   int test(long hash) {
-    return (int) ((Integer.toUnsignedLong(bitsOf(hash) & ~words.get(wordOf(hash))) - 1) >>> 63);
+    return (int) ((Integer.toUnsignedLong(bitsOf(hash) & ~words[wordOf(hash)]) - 1) >>> 63);
   }
 
   private int wordOf(long hash) {

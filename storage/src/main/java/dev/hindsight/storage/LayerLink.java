@@ -172,16 +172,24 @@ final class LayerLink {
     return id > base || (filter.get(filterWord(id)) & (1 << id)) != 0;
   }
 
-  /** Sets a bit in the mask of each key, unless the layer has no row in its list. */
-  void markLists(int predicate, boolean backward, int[] keys, int count, int[] masks, int bit) {
-    KeyMarks own = marks;
-    for (int i = 0; i < count; i++) {
-      int found =
-          own != null
-              ? own.test(KeyMarks.hash(predicate, backward, keys[i]))
-              : mayHave(keys[i]) ? 1 : 0;
-      masks[i] |= found << bit;
+  /**
+   * Sets a bit in the mask of each key, unless the layer has no row in its list.
+   *
+   * @param hashes those of the lists, by {@link KeyMarks#hash}
+   */
+  void markLists(int[] keys, long[] hashes, int count, int[] masks, int bit) {
+    if (marks != null) {
+      marks.mark(hashes, count, masks, bit);
+      return;
     }
+    for (int i = 0; i < count; i++) {
+      masks[i] |= mayHave(keys[i]) ? 1 << bit : 0;
+    }
+  }
+
+  /** False only if the layer has no row in a list. */
+  boolean mayHaveList(int key, long hash) {
+    return marks != null ? marks.test(hash) != 0 : mayHave(key);
   }
 
   /** Turns part of a column of ordinals into ids. */
@@ -211,7 +219,7 @@ final class LayerLink {
     }
     shared = tables.ints(Math.addExact(most, most / 2 + 1));
     filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
-    marks = layer.listsToMark() == 0 ? null : new KeyMarks(layer.listsToMark(), tables);
+    marks = layer.listsToMark() == 0 ? null : new KeyMarks(layer.listsToMark());
     index(layer);
   }
 

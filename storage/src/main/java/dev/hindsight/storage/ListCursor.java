@@ -34,6 +34,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   // The lists that have been looked up, all of one predicate and direction.
   private KeyRanges ranges = new KeyRanges(FEW_KEYS);
   private int[] changedLevels = new int[FEW_KEYS];
+  private long[] hashes = new long[FEW_KEYS];
   private int prepared;
   private int predicate;
   private boolean backward;
@@ -89,6 +90,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
       ranges =
           new KeyRanges(to - from > 4 * FEW_KEYS ? Math.max(PREPARED, to - from) : 4 * FEW_KEYS);
       changedLevels = new int[ranges.keys.length];
+      hashes = new long[changedLevels.length];
     }
     boolean keyedByObject = subjects == null && pattern[0] == ShardView.ANY;
     boolean valued = !keyedByObject && (objects != null || pattern[2] != ShardView.ANY);
@@ -115,9 +117,12 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     index = backward ? bottom.backward : bottom.forward;
     prepared = count;
     entry = 0;
-    Arrays.fill(changedLevels, 0, count, 0);
+    for (int at = 0; at < count; at++) {
+      changedLevels[at] = 0;
+      hashes[at] = KeyMarks.hash(predicate, backward, ranges.keys[at]);
+    }
     for (int level = 1; level < stack.layers.length; level++) {
-      stack.links[level].markLists(predicate, backward, ranges.keys, count, changedLevels, level);
+      stack.links[level].markLists(ranges.keys, hashes, count, changedLevels, level);
     }
     int part = index.findPart(predicate);
     if (part >= 0) {

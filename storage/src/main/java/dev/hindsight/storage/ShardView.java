@@ -26,6 +26,17 @@ public interface ShardView extends AutoCloseable {
 
   void read(int id, Slice into);
 
+  /** The terms whose ids most views of a shard agree on. */
+  SortedTerms sortedTerms();
+
+  /**
+   * The terms with ids from 1 to a count, which are in the order of their bytes. Views that give
+   * the very same object give them the same ids.
+   */
+  record SortedTerms(int count) {
+    static final SortedTerms NONE = new SortedTerms(0);
+  }
+
   /**
    * Brings into the processor's cache what {@link #find} will need for terms with these hashes. One
    * look-up is a chain of cache misses; taken a link at a time over many terms, the misses overlap.
