@@ -14,7 +14,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,6 +37,12 @@ final class KeptStates {
 
   /** With less of the disk free, they go, the oldest first. */
   private static final double LEAST_FREE_SHARE = 0.05;
+
+  /**
+   * By folder, the bytes that only kept states hold. Together they leave at least as much free, for
+   * loads, merges and serving copies.
+   */
+  private static final Map<Path, Long> OWN_BYTES = new ConcurrentHashMap<>();
 
   private static final String MANIFEST = "manifest";
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
@@ -107,14 +117,22 @@ final class KeptStates {
   }
 
   /** Makes new ones durable, which would hold up their commits, and deletes those past a limit. */
-  synchronized void maintain() throws IOException {
+  void maintain() throws IOException {
+    File disk = folder.toFile();
+    maintain(disk::getUsableSpace, disk.getTotalSpace());
+  }
+
+  synchronized void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
     List<State> states = states();
+    OWN_BYTES.remove(folder);
     for (int i = 0; i < states.size(); i++) {
       Path path = states.get(i).path;
-      File disk = path.toFile();
+      long free = freeBytes.getAsLong();
       if (states.size() - i > MOST_KEPT
           || Files.getLastModifiedTime(path).toInstant().plus(LONGEST).isBefore(Instant.now())
-          || disk.getUsableSpace() < LEAST_FREE_SHARE * (double) disk.getTotalSpace()) {
+          || free < LEAST_FREE_SHARE * (double) diskBytes
+          || (free < diskBytes / 2 && takeMoreThan(free, states.subList(i, states.size())))) {
+        OWN_BYTES.remove(folder);
         Folders.delete(path);
       } else if (unsynced && Files.exists(path.resolve(MANIFEST))) {
         for (Path part : List.of(path.resolve(MANIFEST), path, folder, folder.resolve(".."))) {
@@ -123,6 +141,32 @@ final class KeptStates {
       }
     }
     unsynced = false;
+  }
+
+  /** Whether these hold bytes of their own, and all shards' kept states more than so many. */
+  private boolean takeMoreThan(long bytes, List<State> states) throws IOException {
+    if (!OWN_BYTES.containsKey(folder)) {
+      OWN_BYTES.put(folder, ownBytes(states));
+      OWN_BYTES.keySet().removeIf(Files::notExists);
+    }
+    return OWN_BYTES.getOrDefault(folder, 0L) > 0
+        && OWN_BYTES.values().stream().mapToLong(Long::longValue).sum() > bytes;
+  }
+
+  private static long ownBytes(List<State> states) throws IOException {
+    Map<Path, Integer> links = new HashMap<>();
+    long bytes = 0;
+    for (State state : states) {
+      for (Path file : Folders.list(state.path)) {
+        if (!file.endsWith(MANIFEST)
+            && links
+                .merge(file.getFileName(), 1, Integer::sum)
+                .equals(Files.getAttribute(file, "unix:nlink"))) {
+          bytes += Files.size(file);
+        }
+      }
+    }
+    return bytes;
   }
 
   /** The oldest first. */

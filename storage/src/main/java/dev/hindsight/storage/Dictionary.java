@@ -145,6 +145,56 @@ final class Dictionary {
     return end & ((1L << (Byte.SIZE * (stride - 1))) - 1) & (-index >> 31);
   }
 
+  Follower follower() {
+    return new Follower();
+  }
+
+  /** Finds terms that come in order, by galloping. It reads the file from front to back. */
+  final class Follower {
+    private final Reader terms = new Reader();
+    private final Slice term = new Slice();
+
+    /** The first term that is not below the last one sought. The slice holds it. */
+    private int ordinal;
+
+    /** A little under the usual distance from one sought term to the next. */
+    private int usualGap = 1;
+
+    /** A term's ordinal, or 0. */
+    int find(Slice sought) {
+      int order = ordinal == 0 ? -1 : ordinal > size ? 1 : compareTo(sought);
+      if (order < 0) {
+        order = advanceTo(sought);
+      }
+      return order == 0 ? ordinal : 0;
+    }
+
+    private int advanceTo(Slice sought) {
+      int from = ordinal;
+      int below = from;
+      int above = size + 1;
+      int order = 1;
+      for (long step = usualGap; order != 0 && above - below > 1; step += above > size ? step : 0) {
+        ordinal = (int) Math.min(below + step, (below + above) >>> 1);
+        terms.read(ordinal, term);
+        order = compareTo(sought);
+        below = order < 0 ? ordinal : below;
+        above = order < 0 ? above : ordinal;
+      }
+      if (ordinal != above && above <= size) {
+        terms.read(above, term);
+      }
+      ordinal = above;
+      usualGap = Math.max(1, (usualGap + above - from) >>> 2);
+      return order;
+    }
+
+    private int compareTo(Slice sought) {
+      return Arrays.compareUnsigned(
+          term.array(), 0, term.length(), sought.array(), sought.offset(), sought.end());
+    }
+  }
+
   Reader reader() {
     return new Reader();
   }

@@ -45,20 +45,20 @@ final class LargeMerges {
   }
 
   /**
-   * Holds a large load back while tables take too much memory and a merge is at work, which will
-   * free some. Otherwise loads that come faster than they are merged would fill the machine.
-   *
-   * @param checkCancelled throws to end the wait
+   * Holds a large load back while its shard's merges are behind, or while tables take too much
+   * memory and a merge is at work, which will free some. Otherwise loads that come faster than they
+   * are merged would fill the machine, and slow each other down.
    */
-  static void awaitRoomFor(ShardChange load, Runnable checkCancelled) throws IOException {
+  static void awaitRoomFor(ShardChange load, Maintenance shard) throws IOException {
     long bytes =
         Stream.concat(load.subtractedSegments().stream(), load.addedSegments().stream())
             .mapToLong(file -> file.toFile().length())
             .sum();
     while (bytes >= LEAST_HELD_LOAD_BYTES
-        && (TURNS.availablePermits() < AT_ONCE || TURNS.hasQueuedThreads())
-        && SegmentMemory.hasTooManyTables()) {
-      checkCancelled.run();
+        && (shard.isBehind()
+            || ((TURNS.availablePermits() < AT_ONCE || TURNS.hasQueuedThreads())
+                && SegmentMemory.hasTooManyTables()))) {
+      shard.checkInService();
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
     }
   }

@@ -5,6 +5,7 @@ import dev.hindsight.storage.Tables.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class LayerLink {
   private static final int SLOTS_PER_FILTER_WORD = 4;
 
-  /** A look-up misses the cache, and costs about as much as reading so many terms in order. */
-  private static final int WALKED_PER_LOOK_UP = 2;
+  /** Past this, galloping to each term reads more than a look-up's cache misses cost. */
+  private static final int FOLLOWED_PER_LOOK_UP = 16;
 
-  /** The same where it mostly misses the cache of pages too, twice. */
-  private static final int WALKED_PER_PAGED_LOOK_UP = 16;
+  /** The same where a look-up mostly misses the cache of pages too, twice. */
+  private static final int FOLLOWED_PER_PAGED_LOOK_UP = 512;
 
   /** The number of terms in all earlier layers. */
   final int base;
@@ -90,43 +91,34 @@ final class LayerLink {
     }
   }
 
-  /** Earlier segments join the merge, unless they are so large that looking up is quicker. */
   private static void resolve(TermNumbering below, List<Segment> segments, List<LayerLink> links) {
     long terms = segments.stream().mapToLong(Segment::termCount).sum();
-    List<Segment> walked = new ArrayList<>();
-    List<Layer> searched = new ArrayList<>();
-    for (Layer layer : below.list()) {
-      if (layer instanceof Segment segment
-          && segment.termCount()
-              <= terms * (segment.isPaged() ? WALKED_PER_PAGED_LOOK_UP : WALKED_PER_LOOK_UP)) {
-        walked.add(segment);
-      } else {
-        searched.add(layer);
-      }
-    }
-    LayerLink[] walkedLinks = walked.stream().map(below::linkOf).toArray(LayerLink[]::new);
-    LayerLink[] searchedLinks = searched.stream().map(below::linkOf).toArray(LayerLink[]::new);
-    walked.addAll(segments);
-    Slice scratch = new Slice();
+    List<ToIntFunction<Slice>> finders =
+        below.list().stream().map(layer -> finder(layer, terms)).toList();
+    LayerLink[] earlier = below.list().stream().map(below::linkOf).toArray(LayerLink[]::new);
     int id = 0;
-    for (TermUnion union = new TermUnion(walked); union.advance(); ) {
-      if (union.segment < walkedLinks.length) {
-        id = walkedLinks[union.segment].id(union.ordinal);
-        continue;
-      }
-      LayerLink link = links.get(union.segment - walkedLinks.length);
+    for (TermUnion union = new TermUnion(segments); union.advance(); ) {
+      LayerLink link = links.get(union.segment);
       if (union.isNew) {
         id = link.base + union.ordinal;
-        for (int i = 0; i < searchedLinks.length && id > link.base; i++) {
-          int ordinal =
-              searched
-                  .get(i)
-                  .find(union.term.hash(), union.term.array(), 0, union.term.length(), scratch);
-          id = ordinal == 0 ? id : searchedLinks[i].id(ordinal);
+        for (int i = 0; i < earlier.length && id > link.base; i++) {
+          int ordinal = finders.get(i).applyAsInt(union.term);
+          id = ordinal == 0 ? id : earlier[i].id(ordinal);
         }
       }
       link.ids.set(union.ordinal, id);
     }
+  }
+
+  /** Gives a layer's ordinals, or 0, for so many terms that come in order. */
+  private static ToIntFunction<Slice> finder(Layer layer, long terms) {
+    if (layer instanceof Segment segment
+        && segment.termCount()
+            <= terms * (segment.isPaged() ? FOLLOWED_PER_PAGED_LOOK_UP : FOLLOWED_PER_LOOK_UP)) {
+      return segment.dictionary.follower()::find;
+    }
+    Slice scratch = new Slice();
+    return term -> layer.find(term.hash(), term.array(), term.offset(), term.length(), scratch);
   }
 
   void retain() {

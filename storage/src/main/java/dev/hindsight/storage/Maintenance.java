@@ -27,7 +27,13 @@ final class Maintenance {
   private static final long MERGE_REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Loads have ended once none has come for this long. */
-  private static final long SETTLED_SECONDS = 20;
+  private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Or, in a large shard, for several times as long as the merge that follows will take. */
+  private static final long SETTLED_NANOS_PER_ROW = 2_000;
+
+  /** With more, loads wait for the merges at work, since each load is linked to all of them. */
+  static final int MOST_SEGMENTS_UNDER_LOADS = 24;
 
   /** A resident store never merges into a bottom segment this large, which would double it. */
   private static final long LEAST_PINNED_BYTES = 32 << 20;
@@ -51,6 +57,7 @@ final class Maintenance {
   private boolean flushWanted;
   private boolean flushing;
   private long loads;
+  private boolean loading;
   private boolean settling;
 
   Maintenance(ReadableVersions timeline, DurableState durable, Residence residence) {
@@ -168,7 +175,12 @@ final class Maintenance {
   synchronized void loaded() {
     long last = ++loads;
     settling = false;
-    CompletableFuture.delayedExecutor(SETTLED_SECONDS, TimeUnit.SECONDS, StorageThreads.THREADS)
+    loading = true;
+    long rows = durable.segments().stream().mapToLong(segment -> segment.rowCount).sum();
+    CompletableFuture.delayedExecutor(
+            Math.max(SETTLED_NANOS, rows * SETTLED_NANOS_PER_ROW),
+            TimeUnit.NANOSECONDS,
+            StorageThreads.THREADS)
         .execute(() -> settleAfter(last));
   }
 
@@ -180,8 +192,14 @@ final class Maintenance {
 
   /** Merges what loads have left above the largest segment into it, unless that is very little. */
   synchronized void settle() {
+    loading = false;
     settling = true;
     mergeSoon();
+  }
+
+  /** Whether merges are at work, and so far behind that a load should wait for them. */
+  synchronized boolean isBehind() {
+    return !merges.isEmpty() && durable.segments().size() > MOST_SEGMENTS_UNDER_LOADS;
   }
 
   synchronized void mergeSoon() {
@@ -202,8 +220,8 @@ final class Maintenance {
     }
     int ratio = settling && merges.isEmpty() ? MergePolicy.SETTLING_RATIO : MergePolicy.RATIO;
     settling &= !merges.isEmpty();
-    List<Segment> inputs =
-        candidates.subList(MergePolicy.start(candidates, ratio), candidates.size());
+    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading), ratio);
+    List<Segment> inputs = candidates.subList(first, candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);
       Work merge = () -> merge(inputs, _ -> true);

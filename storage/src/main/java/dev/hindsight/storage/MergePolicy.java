@@ -8,6 +8,9 @@ import java.util.List;
  * Chooses what to merge. A segment is rewritten only once the newer ones, and its own cleared rows,
  * come to an eighth of its size. So sizes fall geometrically, and small changes leave big segments
  * alone.
+ *
+ * <p>In a long run of loads that would rewrite each row a dozen times. So while loads come, a new
+ * segment rests for a time that goes with its size, unless the newer ones come to three times that.
  */
 final class MergePolicy {
   /** A smaller segment counts as this big, because each one costs every reader something. */
@@ -19,27 +22,56 @@ final class MergePolicy {
   /** For the one merge that follows a run of loads, which leaves readers a single large layer. */
   static final int SETTLING_RATIO = 128;
 
+  private static final long LEAST_RESTING_ROWS = 1 << 16;
+  private static final int NEWER_PER_RESTING_ROW = 3;
+
+  /** About forty times what merging a row takes. */
+  private static final long REST_NANOS_PER_ROW = 10_000;
+
   private static final int SAMPLED_ROWS = 256;
+
+  /**
+   * What counts of a segment.
+   *
+   * @param hidden how many of its rows newer segments clear
+   * @param ageNanos since it was written, or the greatest long if no loads are coming
+   */
+  record Candidate(long rows, long hidden, long ageNanos) {}
 
   private MergePolicy() {}
 
   /** Where a merge that runs to the end of the list should start, or the list's size for none. */
-  static int start(List<Segment> segments, int ratio) {
+  static int start(List<Candidate> segments, int ratio) {
     int start = segments.size();
     long newerRows = 0;
-    List<Segment> clearing = new ArrayList<>();
     for (int i = segments.size() - 1; i >= 0; i--) {
-      Segment segment = segments.get(i);
-      long hidden = clearing.isEmpty() ? 0 : hiddenRows(segment, clearing);
-      if (newerRows > 0 && ratio * (newerRows + hidden) >= segment.rowCount) {
+      Candidate segment = segments.get(i);
+      boolean due =
+          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < segment.rows * REST_NANOS_PER_ROW
+              ? newerRows >= NEWER_PER_RESTING_ROW * (segment.rows - segment.hidden)
+              : ratio * (newerRows + segment.hidden) >= segment.rows;
+      if (newerRows > 0 && due) {
         start = i;
       }
-      newerRows += Math.max(FLOOR_ROWS, segment.rowCount);
+      newerRows += Math.max(FLOOR_ROWS, segment.rows);
+    }
+    return start;
+  }
+
+  static List<Candidate> candidates(List<Segment> segments, boolean loading) {
+    List<Candidate> candidates = new ArrayList<>();
+    List<Segment> clearing = new ArrayList<>();
+    for (Segment segment : segments.reversed()) {
+      candidates.add(
+          new Candidate(
+              segment.rowCount,
+              clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
+              loading ? System.nanoTime() - segment.openedNanos : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }
     }
-    return start;
+    return candidates.reversed();
   }
 
   /**

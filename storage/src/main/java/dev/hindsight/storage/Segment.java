@@ -31,6 +31,7 @@ final class Segment implements Layer {
   final Path path;
   final int checksum;
   final long bytes;
+  final long openedNanos = System.nanoTime();
 
   /** Whether all rows count as deletions: the file was subtracted, not added. */
   final boolean negated;
@@ -129,6 +130,10 @@ final class Segment implements Layer {
       // Freeing a copy stops every thread briefly, and the last holder may be an event loop.
       StorageThreads.THREADS.execute(file::close);
     }
+  }
+
+  boolean isHeld() {
+    return holders.get() > 0;
   }
 
   boolean isPaged() {

@@ -127,7 +127,7 @@ public final class ShardStore implements AutoCloseable {
     maintenance.checkInService();
     try {
       if (!loads.isPrepared(change)) {
-        LargeMerges.awaitRoomFor(change, maintenance::checkInService);
+        LargeMerges.awaitRoomFor(change, maintenance);
       }
       loads.prepare(change);
     } catch (IOException failure) {
@@ -252,6 +252,11 @@ public final class ShardStore implements AutoCloseable {
     return maintenance.pinned(segments) == 0
         ? 0
         : segments.stream().skip(1).mapToLong(segment -> segment.bytes).sum();
+  }
+
+  /** Whether it was closed, and no view keeps its large files in memory any more. */
+  public boolean isReleased() {
+    return durable.segments().stream().noneMatch(Segment::isHeld);
   }
 
   /** Starts the merge that otherwise follows a while after the last load. */

@@ -1,0 +1,45 @@
+package dev.hindsight.replica;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeptStatesTest {
+  private static final long GIB = 1 << 30;
+
+  /** The file is sparse. */
+  private static Path segment(Path state, String name, long bytes) throws IOException {
+    Path file = Files.createDirectories(state).resolve(name);
+    try (RandomAccessFile created = new RandomAccessFile(file.toFile(), "rw")) {
+      created.setLength(bytes);
+    }
+    return file;
+  }
+
+  @Test
+  void allShardsTogetherLeaveAsMuchFreeAsTheyHoldOfTheirOwn(@TempDir Path node) throws IOException {
+    Path live = segment(node.resolve("data"), "live", 40 * GIB);
+    Files.createLink(Files.createDirectories(node.resolve("a/7-7")).resolve("live"), live);
+    segment(node.resolve("b/1-1"), "old", 6 * GIB);
+    segment(node.resolve("c/2-2"), "older", 5 * GIB);
+    Path shared = segment(node.resolve("c/3-3"), "old", 3 * GIB);
+    Files.createLink(Files.createDirectories(node.resolve("c/4-4")).resolve("old"), shared);
+
+    assertEquals("1", keptAt(node.resolve("b"), 15));
+    assertEquals("2, 3, 4", keptAt(node.resolve("c"), 15));
+    assertEquals("7", keptAt(node.resolve("a"), 10));
+    assertEquals("3, 4", keptAt(node.resolve("c"), 10));
+    assertEquals("none", keptAt(node.resolve("a"), 4));
+  }
+
+  private static String keptAt(Path folder, long freeGib) throws IOException {
+    KeptStates kept = new KeptStates(folder);
+    kept.maintain(() -> freeGib * GIB, 100 * GIB);
+    return kept.describe();
+  }
+}

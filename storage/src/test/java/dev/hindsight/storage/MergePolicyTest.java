@@ -1,0 +1,61 @@
+package dev.hindsight.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.storage.MergePolicy.Candidate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MergePolicyTest {
+  private static final int LOADS = 120;
+  private static final long LOAD_ROWS = 750_000;
+
+  private record Outcome(double rewrites, int mostSegments) {}
+
+  private static Outcome load(long secondsBetween) {
+    List<Candidate> segments = new ArrayList<>();
+    long written = 0;
+    int most = 0;
+    for (int load = 0; load < LOADS; load++) {
+      long passed = TimeUnit.SECONDS.toNanos(secondsBetween);
+      segments.replaceAll(each -> new Candidate(each.rows(), 0, each.ageNanos() + passed));
+      segments.add(new Candidate(LOAD_ROWS, 0, 0));
+      List<Candidate> inputs =
+          segments.subList(MergePolicy.start(segments, MergePolicy.RATIO), segments.size());
+      if (!inputs.isEmpty()) {
+        long rows = inputs.stream().mapToLong(Candidate::rows).sum();
+        inputs.clear();
+        segments.add(new Candidate(rows, 0, 0));
+        written += rows;
+      }
+      most = Math.max(most, segments.size());
+    }
+    return new Outcome((double) written / (LOADS * LOAD_ROWS), most);
+  }
+
+  @Test
+  void aQuickRunOfLoadsRewritesEachRowAFewTimes() {
+    for (long seconds : new long[] {0, 2, 10}) {
+      Outcome outcome = load(seconds);
+      assertTrue(outcome.rewrites < 6, outcome::toString);
+      assertTrue(outcome.mostSegments <= 12, outcome::toString);
+    }
+  }
+
+  @Test
+  void loadsThatComeSeldomLeaveReadersFewSegments() {
+    assertEquals(3, load(3600).mostSegments);
+  }
+
+  @Test
+  void aNewSegmentThatWasClearedDoesNotRest() {
+    Candidate clear = new Candidate(0, 0, 0);
+    assertEquals(
+        0,
+        MergePolicy.start(
+            List.of(new Candidate(LOAD_ROWS, LOAD_ROWS, 0), clear), MergePolicy.RATIO));
+  }
+}
