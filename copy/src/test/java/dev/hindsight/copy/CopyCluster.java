@@ -27,6 +27,7 @@ import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ final class CopyCluster implements AutoCloseable {
     final LedgerClient ledger;
     final ServingCopies copies;
     final Writer writer;
+    private final List<CommitListener> listeners = new ArrayList<>();
     private boolean deaf;
 
     private Holder(String name, CopySettings settings, ScopeAssigner placement) {
@@ -58,7 +60,9 @@ final class CopyCluster implements AutoCloseable {
                   getClass().getClassLoader(),
                   new Class<?>[] {LedgerClient.class},
                   (_, method, arguments) ->
-                      method.getName().equals("listen") ? null : method.invoke(ledger, arguments));
+                      method.getName().equals("listen")
+                          ? listeners.add((CommitListener) arguments[0])
+                          : method.invoke(ledger, arguments));
       copies =
           keep(
               ServingCopies.start(
@@ -68,13 +72,13 @@ final class CopyCluster implements AutoCloseable {
             @Override
             public void changed(dev.hindsight.catalog.Change change, Catalog after) {
               if (!deaf) {
-                copies.changed(change, after);
+                listeners.getFirst().changed(change, after);
               }
             }
 
             @Override
             public void jumped(Catalog to) {
-              copies.jumped(to);
+              listeners.getFirst().jumped(to);
             }
           });
       writer = keep(new Writer(network, ledger, copies.holders(), folder.resolve(name + "-loads")));
@@ -92,7 +96,7 @@ final class CopyCluster implements AutoCloseable {
       steps.run();
       Catalog after = snapshot();
       deaf = false;
-      copies.jumped(after);
+      listeners.getFirst().jumped(after);
     }
 
     Catalog snapshot() {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  * in a sample moves nothing. The larger the copies, the more rounds in a row a proposal must win.
  */
 final class Placer {
-  /** Of a gateway's limit. The rest is for growth, and for bulk loads on their way in. */
-  static final double FILLED = 0.92;
-
-  /** A group past this share of the limit is packed anew before its holders have to drop it. */
+  /** A group that a build has found past this share of the limit is packed anew. */
   private static final double OUTGROWN = 0.99;
 
   /** A build that has measured only some stores says little, and is worth going on with. */
@@ -51,16 +47,22 @@ final class Placer {
   /** While the present groups cost what they did, a search is made only this often. */
   private static final int ROUNDS_PER_SEARCH = 16;
 
+  private static final double MOST_STRETCH = 2;
   private static final double NOTABLE_RISE = 1.04;
 
   private final Map<String, String> zones;
   private final Map<String, CopyReport> reports = new HashMap<>();
   private final Map<String, Integer> silences = new HashMap<>();
   private final Calibration calibration = new Calibration();
+  private final Headroom headroom = new Headroom();
   private final NeedCounts history = new NeedCounts();
   private NeedCounts fresh = new NeedCounts();
   private @Nullable List<Group> proposal;
   private int wins;
+
+  /** What a copy of everything last took, over its estimate. Small writes make it grow. */
+  private double wholeStretch = 1;
+
   private double searchedCost;
   private int roundsSinceSearch;
 
@@ -76,6 +78,7 @@ final class Placer {
     }
     answered.keySet().forEach(silences::remove);
     reports.putAll(answered);
+    headroom.hear(reports.values());
     fresh.addAll(traffic);
   }
 
@@ -97,8 +100,7 @@ final class Placer {
         Stream.concat(
                 Stream.of(CopyScope.whole(copiedStores)), present.all().stream().map(Group::scope))
             .toList());
-    List<String> cramped =
-        cramped(present, calibration.bytes(CopyScope.whole(copiedStores), catalog));
+    List<String> cramped = cramped(present, CopyScope.whole(copiedStores), catalog);
     if (cramped.isEmpty()) {
       fresh = new NeedCounts();
       history.seen().clear();
@@ -141,7 +143,7 @@ final class Placer {
     if (fault != null || isSearchDue(search)) {
       long room =
           (long)
-              (FILLED
+              (headroom.filled()
                   * limit
                   * Math.min(1, USUAL_OVERRUN / calibration.overrun(seated, catalog, pieces)));
       List<Group> best = search.best(sound, room);
@@ -152,6 +154,9 @@ final class Placer {
           || (proposal != null && wins > (seated.isEmpty() ? 0 : limit / BYTES_PER_WIN))) {
         proposal = null;
         searchedCost = 0;
+        if (seated.stream().map(Group::scope).anyMatch(scope -> hasGrown(scope, sound))) {
+          headroom.outgrew();
+        }
         String why =
             fault != null
                 ? fault
@@ -163,7 +168,12 @@ final class Placer {
   }
 
   /** The gateways that cannot hold everything. One in a group leaves it only with room to spare. */
-  private List<String> cramped(Groups present, long wholeBytes) {
+  private List<String> cramped(Groups present, CopyScope whole, Catalog catalog) {
+    long estimate = calibration.bytes(whole, catalog);
+    headroom
+        .bytes(whole)
+        .ifPresent(bytes -> wholeStretch = Math.clamp(bytes / (1.0 + estimate), 1, MOST_STRETCH));
+    double wholeBytes = wholeStretch * estimate;
     return Stream.concat(
             reports.keySet().stream(),
             present.wanted().stream().flatMap(group -> group.holders().stream()))
@@ -175,9 +185,10 @@ final class Placer {
               return report == null
                   || (report.limitBytes() > 0
                       && (!report.allFits()
+                          || headroom.isOutgrown(whole, report.limitBytes())
                           || wholeBytes
                               > report.limitBytes()
-                                  * (present.of(gateway) == null ? 1.1 : FILLED)));
+                                  * (present.of(gateway) == null ? 1.1 : headroom.filled())));
             })
         .sorted()
         .toList();
@@ -193,18 +204,20 @@ final class Placer {
   }
 
   private boolean fits(CopyScope scope, Catalog catalog, long limit) {
+    if (headroom.bytes(scope).isPresent()) {
+      return !headroom.isOutgrown(scope, limit);
+    }
     long print = CopyReport.print(scope);
-    OptionalLong held =
-        reports.values().stream()
-            .filter(report -> report.held() == print)
-            .mapToLong(CopyReport::bytes)
-            .min();
     boolean certain =
-        held.isPresent()
-            || reports.values().stream()
-                .anyMatch(each -> each.measured() == print && each.conclusive());
-    return held.orElseGet(() -> calibration.bytes(scope, catalog))
-        <= (certain ? OUTGROWN : SURELY_OUTGROWN) * limit;
+        reports.values().stream().anyMatch(each -> each.measured() == print && each.conclusive());
+    return calibration.bytes(scope, catalog) <= (certain ? OUTGROWN : SURELY_OUTGROWN) * limit;
+  }
+
+  /**
+   * Whether a scope that was served no longer fits. A first estimate that was wrong is no growth.
+   */
+  private boolean hasGrown(CopyScope scope, List<CopyScope> sound) {
+    return !sound.contains(scope) && headroom.wasServed(scope);
   }
 
   /** Why the present groups cannot stay as they are, whatever the queries. */

@@ -42,6 +42,7 @@ class PlacerTest {
   private final Random random = new Random(1);
   private final Set<String> silent = new HashSet<>();
   private final Map<String, Long> held = new HashMap<>();
+  private final Map<String, Long> heldBytes = new HashMap<>();
   private Catalog catalog =
       loaded(
           Catalog.of(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("a"))))),
@@ -105,7 +106,7 @@ class PlacerTest {
                 -1,
                 allFits,
                 held.getOrDefault(gateway, 0L),
-                0,
+                heldBytes.getOrDefault(gateway, 0L),
                 false,
                 CopyReport.print(built),
                 List.of(measure.apply(built)),
@@ -127,7 +128,7 @@ class PlacerTest {
       assertTrue(groups.wanted().stream().anyMatch(group -> holds(group, needs)), needs::toString);
     }
     for (Group group : groups.wanted()) {
-      assertTrue(bytes(group.scope()) <= Placer.FILLED * limit);
+      assertTrue(bytes(group.scope()) <= Headroom.FILLED * limit);
     }
   }
 
@@ -282,6 +283,48 @@ class PlacerTest {
             .containsAll(others.stream().map(Group::scope).toList()));
     assertTrue(
         groups.wanted().stream().allMatch(group -> measure.apply(group.scope()).real() <= limit));
+  }
+
+  @Test
+  void copiesThatKeepGrowingAreReplacedWhileTheyFitAndSeldom() {
+    catalog = loaded(catalog, PREDICATES, 4 * PREDICATES);
+    limit *= 4;
+    rounds(2, 1, 9, 17, 25, 33, 41, 49, 57);
+    double growth = 1;
+    int changes = 0;
+    for (int round = 0; round < 20; round++) {
+      Map<String, CopyScope> before = scopes();
+      double stretch = growth;
+      measure = scope -> new Sizes.Measure(bytes(scope), stretch * bytes(scope));
+      before.forEach(
+          (gateway, scope) -> {
+            held.put(gateway, CopyReport.print(scope));
+            heldBytes.put(gateway, (long) measure.apply(scope).real());
+          });
+      assertTrue(heldBytes.values().stream().allMatch(bytes -> bytes <= limit), "round " + round);
+      rounds(1, 1, 9, 17, 25, 33, 41, 49, 57);
+      changes += scopes().equals(before) ? 0 : 1;
+      growth += 0.025;
+    }
+    assertTrue(changes <= 4, changes + " changes");
+  }
+
+  @Test
+  void aCopyOfEverythingGetsSuccessorsBeforeItIsFull() {
+    limit = bytes(CopyScope.whole(1)) * 10 / 8;
+    for (int percent : new int[] {80, 90, 97, 97}) {
+      assertEquals(Groups.NONE, groups);
+      GATEWAYS.forEach(gateway -> held.put(gateway, CopyReport.print(CopyScope.whole(-1))));
+      GATEWAYS.forEach(gateway -> heldBytes.put(gateway, limit * percent / 100));
+      rounds(1, 1, 9);
+    }
+    assertCovered(1, 9);
+
+    Groups first = groups;
+    scopes().forEach((gateway, scope) -> held.put(gateway, CopyReport.print(scope)));
+    heldBytes.clear();
+    rounds(3, 1, 9);
+    assertEquals(first.wanted(), groups.wanted());
   }
 
   @Test

@@ -1,0 +1,96 @@
+package dev.hindsight.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.copy.HeldCopies.Kept;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.storage.ShardChange;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ShardBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Answers the other gateways, which borrow copies and tell of loads. */
+final class CopyRequests implements Network.Handler {
+  private final LedgerClient ledger;
+  private final HeldCopies held;
+  private final Upkeep upkeep;
+  private final Lending lending;
+  private final Executor threads;
+
+  CopyRequests(LedgerClient ledger, HeldCopies held, Upkeep upkeep, Executor threads) {
+    this.ledger = ledger;
+    this.held = held;
+    this.upkeep = upkeep;
+    this.threads = threads;
+    lending = upkeep.lending;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    Decoder in = new Decoder(request);
+    return switch (in.natural()) {
+      case LentFiles.READ ->
+          BlockingWork.call(threads, () -> lending.read(LentFiles.Chunk.decode(in)));
+      case LentFiles.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
+      case Lending.BORROW -> BlockingWork.call(threads, () -> lend(CopyScope.decode(in)));
+      case LoadNotices.EXPECT ->
+          expect(ShardBatch.decode(in.bytes()))
+              .handle((_, _) -> new byte[0])
+              .completeOnTimeout(new byte[1], LoadNotices.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      default -> throw Decoder.malformed("unknown request about a copy");
+    };
+  }
+
+  /** A request for the copy counts as a query, so that a builder with no clients builds too. */
+  private byte[] lend(CopyScope scope) throws IOException {
+    upkeep.asked();
+    byte[] passed = lending.passOn(scope);
+    if (passed != null) {
+      return passed;
+    }
+    if (upkeep.isBuilding(scope)) {
+      return Lending.Answer.LATER.encode().toBytes();
+    }
+    Catalog catalog = Fiber.await(ledger.snapshot());
+    Kept serving = held.current();
+    if (serving != null && serving.copy().scope.equals(scope) && serving.copy().wear() == null) {
+      return lending.lend(serving.copy());
+    }
+    // The borrower may have heard of a new placement before this gateway's next review.
+    boolean coming = upkeep.willBuild(scope, catalog);
+    return (coming ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
+  }
+
+  /** Fetches and prepares a load's files, so that its commit can be applied at once. */
+  private CompletableFuture<?> expect(List<ShardBatch> load) {
+    Catalog catalog = ledger.latest();
+    if (!upkeep.isWanted() || catalog == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<CompletableFuture<?>> waits = new ArrayList<>();
+    for (Kept kept : held.all()) {
+      for (Store store : catalog.layout().stores()) {
+        List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
+        if (!own.isEmpty()
+            && (kept.copy().scope.anyStores() & store.mask()) != 0
+            && kept.base().mayFollow(load)) {
+          CompletableFuture<ShardChange> files =
+              kept.copy().loads.fetch(catalog.layout(), store.id(), own, kept.copy()::checkOpen);
+          if (kept == held.current()) {
+            waits.add(files.thenAcceptAsync(requireNonNull(kept.copy().store())::prepare, threads));
+          }
+        }
+      }
+    }
+    return CompletableFuture.allOf(waits.toArray(CompletableFuture[]::new));
+  }
+}

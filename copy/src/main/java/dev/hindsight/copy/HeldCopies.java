@@ -1,0 +1,137 @@
+package dev.hindsight.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The copy that is in service, its successor, and the memory that they share. For any thread. */
+final class HeldCopies implements CommitListener, Base.Room {
+  private static final long RELEASE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A copy, and what works on it. */
+  record Kept(Copy copy, Base base, CopyCatchUp catchUp) {}
+
+  private final long limitBytes;
+  private final Sizes sizes = new Sizes();
+
+  /** Copies that have ended, and that queries may still be reading. */
+  private final Set<ShardStore> draining = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable Kept current;
+  private volatile @Nullable Kept next;
+  private volatile long builds;
+  private @Nullable Catalog heard;
+
+  HeldCopies(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  @Nullable Kept current() {
+    return current;
+  }
+
+  @Nullable Kept next() {
+    return next;
+  }
+
+  long builds() {
+    return builds;
+  }
+
+  @Override
+  public synchronized void changed(dev.hindsight.catalog.Change change, Catalog after) {
+    heard = after;
+    for (Kept kept : all()) {
+      kept.copy.changed(change, after);
+    }
+  }
+
+  @Override
+  public synchronized void jumped(Catalog to) {
+    heard = to;
+    all().forEach(kept -> kept.copy.jumped(to));
+  }
+
+  synchronized List<Kept> all() {
+    Kept serving = current;
+    Kept building = next;
+    if (serving == null || building == null) {
+      return serving != null ? List.of(serving) : building != null ? List.of(building) : List.of();
+    }
+    return List.of(serving, building);
+  }
+
+  /** Makes a successor, which hears of every change after the catalog that it is given. */
+  synchronized Kept begin(Function<Catalog, Kept> maker) {
+    Kept kept = maker.apply(requireNonNull(heard));
+    next = kept;
+    return kept;
+  }
+
+  /** Puts the successor in service. */
+  void promote(Kept kept) {
+    Kept replaced;
+    synchronized (this) {
+      replaced = current;
+      current = kept;
+      next = null;
+      builds = builds + 1;
+    }
+    if (replaced != null) {
+      retire(replaced);
+    }
+  }
+
+  /** Its memory is freed once the queries that are reading it have ended. */
+  void retire(Kept kept) {
+    synchronized (this) {
+      current = current == kept ? null : current;
+      next = next == kept ? null : next;
+    }
+    kept.copy.end("it was replaced");
+    ShardStore store = kept.copy.store();
+    if (store != null) {
+      store.close();
+      draining.removeIf(ShardStore::isReleased);
+      draining.add(store);
+    }
+    BlockingWork.delete(kept.copy.folder);
+  }
+
+  @Override
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  @Override
+  public Sizes sizes() {
+    return sizes;
+  }
+
+  @Override
+  public void makeFor(Copy copy, long bytes) {
+    long left = limitBytes - copy.bytes() - bytes;
+    Kept serving = current;
+    if (serving != null && serving.copy != copy && serving.copy.bytes() > left) {
+      retire(serving);
+    }
+    while (drainingBytes() > Math.max(left, 0)) {
+      copy.checkOpen();
+      Fiber.sleepNanos(RELEASE_PAUSE_NANOS);
+    }
+  }
+
+  private long drainingBytes() {
+    draining.removeIf(ShardStore::isReleased);
+    return draining.stream().mapToLong(ShardStore::diskBytes).sum();
+  }
+}
