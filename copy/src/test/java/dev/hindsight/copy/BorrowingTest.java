@@ -52,7 +52,7 @@ class BorrowingTest implements Borrowing.Peers {
   void holdersGiveUpOnABuilderThatNeverFinishesOneAtATime() throws IOException {
     for (int place = 0; place < HOLDERS.size(); place++) {
       assertFalse(borrowAs(HOLDERS.get(place)));
-      assertEquals(TimeUnit.NANOSECONDS.toSeconds(place * Borrowing.PATIENCE_NANOS), seconds(), 1);
+      assertEquals(place * Borrowing.PATIENCE_NANOS / 1e9, (double) seconds(), 1);
     }
   }
 
@@ -61,7 +61,7 @@ class BorrowingTest implements Borrowing.Peers {
     answers = node -> node.equals("g0") && seconds() >= 200 ? Answer.YES : Answer.LATER;
 
     assertTrue(borrowAs("g7"));
-    assertEquals(200, seconds(), 1);
+    assertEquals(200, (double) seconds(), 1);
     assertTrue(asked.size() < 450, asked.size() + " requests");
   }
 
@@ -85,6 +85,6 @@ class BorrowingTest implements Borrowing.Peers {
         };
 
     assertFalse(borrowAs("g1"));
-    assertEquals(40, seconds(), 1);
+    assertEquals(40, (double) seconds(), 1);
   }
 }

@@ -46,8 +46,10 @@ final class MergePolicy {
     long newerRows = 0;
     for (int i = segments.size() - 1; i >= 0; i--) {
       Candidate segment = segments.get(i);
+      boolean resting =
+          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < segment.rows * REST_NANOS_PER_ROW;
       boolean due =
-          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < segment.rows * REST_NANOS_PER_ROW
+          resting
               ? newerRows >= NEWER_PER_RESTING_ROW * (segment.rows - segment.hidden)
               : ratio * (newerRows + segment.hidden) >= segment.rows;
       if (newerRows > 0 && due) {
