@@ -25,6 +25,7 @@ import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
@@ -58,7 +59,9 @@ class LearnerTest {
   private static final List<String> GATEWAYS = List.of("g0", "g1");
   private static final int GROUPS = 20;
   private static final int MEMBERS = 20;
-  private static final int MANY = 60;
+
+  /** So few that no scouts go out, and only learning can mend the order. */
+  private static final int MANY = 22;
 
   private record Answer(Set<List<Term>> rows, String plan, PlanSource source) {}
 
@@ -184,7 +187,8 @@ class LearnerTest {
 
     Answer answer = run(learner, text, false);
 
-    assertTrue(work(text, false) < work(text, true) / 2);
+    double work = work(text, false);
+    assertTrue(work < 60_000 * Work.CELL_MICROS / 4, "work: " + work);
     assertEquals(run(learner, text, true).rows(), answer.rows());
     assertFalse(answer.rows().isEmpty());
   }

@@ -1,5 +1,7 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -50,8 +52,12 @@ final class Lookahead {
     }
   }
 
-  /** A long list that an order has met, and that scouts from the same start may well miss. */
-  private record Hub(int first, int member, long fresh, long matches) {}
+  /**
+   * A long list that an order has met, and that scouts from the same start may well miss.
+   *
+   * @param rows what led to it. An order that brings fewer meets as much less of it.
+   */
+  private record Hub(int first, int member, long fresh, long matches, double rows) {}
 
   private final ConjunctionMembers members;
   private final ShardRun run;
@@ -83,13 +89,18 @@ final class Lookahead {
     sunk = run.probes() + run.entries() - readsBefore;
     int member = halt.leg.member();
     hubs.add(
-        new Hub(halt.firstMember, member, members.fresh(member, halt.leg.placed()), halt.inAll));
+        new Hub(
+            halt.firstMember,
+            member,
+            members.fresh(member, halt.leg.placed()),
+            halt.inAll,
+            Double.MIN_NORMAL));
     Prospect here = begin(halt, scouts);
-    Way way = search(halt, pending);
+    Way way = search(halt.leg.placed(), pending);
     // A step that is short may lead to much more, which deserves a closer look.
     if (way != null && scoutsFor(way.price) >= 3 * scouts) {
       here = begin(halt, scoutsFor(way.price));
-      way = search(halt, (long) way.price);
+      way = search(halt.leg.placed(), (long) way.price);
     }
     if (way == null) {
       return new Advice(halt.leg, 0);
@@ -109,16 +120,42 @@ final class Lookahead {
     return new Advice(legs(way.end), onward.least() - way.end.cost);
   }
 
-  private static int scoutsFor(double cost) {
+  /** The scouts of a join that has no rows in hand. */
+  Prospect start(Scouts scouts, int count) {
+    return sample(scouts, count, 0, input, 0, 0);
+  }
+
+  /** Notes that an order from {@code first} has so many matches where it ends. */
+  void met(int first, Prospect end, long matches) {
+    Prospect before = requireNonNull(end.previous);
+    hubs.add(
+        new Hub(first, end.member, members.fresh(end.member, before.placed), matches, before.rows));
+  }
+
+  /** The cheapest whole order that begins at a constant or as {@code first}, if one is found. */
+  @Nullable Prospect cheapestStart(Prospect start, int first) {
+    open.clear();
+    for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
+      int member = Long.numberOfTrailingZeros(firsts);
+      if (member == first
+          || (members.operators[member] instanceof MatchOperator pattern && pattern.isAnchored())) {
+        offer(start.then(member), member);
+      }
+    }
+    Way way = search(0, MOST_EXTENSIONS / 16);
+    return way == null ? null : way.end;
+  }
+
+  static int scoutsFor(double cost) {
     return Math.clamp((long) Math.sqrt(cost) / 2, LEAST_SCOUTS, MOST_SCOUTS);
   }
 
   /** The cheapest whole order, or null if there are more than the stake is worth. */
-  private @Nullable Way search(Halt halt, long stake) {
+  private @Nullable Way search(long inHand, long stake) {
     Set<Long> settled = new HashSet<>();
     // A new start that leads to the rows in hand is no better for having missed their hubs.
-    if (halt.leg.placed() != 0) {
-      settled.add(~halt.leg.placed());
+    if (inHand != 0) {
+      settled.add(~inHand);
     }
     long present = members.present(input);
     while (settled.size() < Math.clamp(stake, LEAST_EXTENSIONS, MOST_EXTENSIONS)) {
@@ -139,7 +176,7 @@ final class Lookahead {
   /** Offers the first step of every way, and returns the rows in hand. */
   private Prospect begin(Halt halt, int count) {
     open.clear();
-    Scouts scouts = new Scouts(run, count);
+    Scouts scouts = new Scouts(run, count, null);
     Leg leg = halt.leg;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;
@@ -152,7 +189,7 @@ final class Lookahead {
       offer(here.then(Long.numberOfTrailingZeros(nexts)), -1);
     }
     if (halt.mayRestart) {
-      Prospect start = sample(scouts, count, 0, input, 0, 0);
+      Prospect start = start(scouts, count);
       for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
         int member = Long.numberOfTrailingZeros(firsts);
         // Scouts see nothing past a member that is no pattern, so only experience speaks for that.
@@ -179,17 +216,23 @@ final class Lookahead {
   }
 
   private void offer(Prospect sampled, int first) {
-    Prospect end = sampled;
-    for (int i = 0; first >= 0 && i < hubs.size(); i++) {
-      Hub hub = hubs.get(i);
-      if (hub.first == first
-          && hub.member == end.member
-          && hub.fresh == members.fresh(end.member, end.placed & ~(1L << end.member))) {
-        end = end.givingAtLeast((double) hub.matches);
-      }
-    }
+    Prospect end = first >= 0 ? withHubs(sampled, first) : sampled;
     open.add(
         new Way(end, first, first >= 0 ? RESTART_MARGIN * end.least() + 2 * sunk : end.least()));
+  }
+
+  /** What scouts saw of an order from {@code first}, with the hubs that runs have met. */
+  Prospect withHubs(Prospect sampled, int first) {
+    Prospect end = sampled;
+    Prospect before = requireNonNull(sampled.previous);
+    for (Hub hub : hubs) {
+      if (hub.first == first
+          && hub.member == end.member
+          && hub.fresh == members.fresh(end.member, before.placed)) {
+        end = end.givingAtLeast(hub.matches * Math.min(1, before.rows / hub.rows));
+      }
+    }
+    return end;
   }
 
   /** Leaves have their obvious places, so only the other members make orders branch. */
@@ -246,7 +289,7 @@ final class Lookahead {
   }
 
   /** The order, with each leaf that only adds a value moved to where the rows are fewest. */
-  private Leg legs(Prospect end) {
+  Leg legs(Prospect end) {
     List<Prospect> steps = new ArrayList<>();
     for (Prospect at = end; at.previous != null; at = at.previous) {
       steps.addFirst(at);

@@ -26,6 +26,7 @@ final class MatchOperator implements Operator {
   }
 
   private static final int[] NONE_DEAD = {};
+  private static final int GUESSED_FROM = 16;
 
   /** The ids of constants that outlast a run, by place, and 0 for the others. */
   private record KnownIds(ShardView.SortedTerms of, int[] ids) {}
@@ -91,6 +92,7 @@ final class MatchOperator implements Operator {
     Matches matches = new Matches(input, slots, dead, repeatsVariable, run.batchRows());
     long allowed = watch == null ? Long.MAX_VALUE : allowance;
     long expected = 0;
+    boolean guessed = false;
     // The matches of the last row, while all of them are at hand.
     int last = Integer.MAX_VALUE;
     int row = 0;
@@ -116,8 +118,9 @@ final class MatchOperator implements Operator {
             break;
           }
         }
-        if (run.announces()) {
-          run.expect(expected, (expected - ofRow) * (input.size() - 1 - row) / Math.max(1, row));
+        if (run.isLong(guessed || row < GUESSED_FROM ? expected : expected * input.size() / row)) {
+          guessed = true;
+          run.expect(expected + guessMatches(run, input, row + 1, most));
         }
       }
       last = matches.read(cursor, row, most);
@@ -137,8 +140,22 @@ final class MatchOperator implements Operator {
     return matches.count() == 0 || matches.take().pushTo(sink) ? row : STOPPED;
   }
 
+  /** About how many matches the rows from one on have, by the degrees of a few. */
+  private long guessMatches(ShardRun run, Batch input, int from, int most) {
+    int rest = input.size() - from;
+    int asked = Math.min(rest, GUESSED_FROM);
+    ShardView.Cursor cursor = run.cursor();
+    int[] ids = constants(run);
+    long matches = 0;
+    for (int i = 0; i < asked; i++) {
+      takeKeys(input, from + i * rest / asked, ids);
+      matches += run.peek(cursor, ids, isNamed()) ? Math.min(most, cursor.estimate()) : 0;
+    }
+    return matches * rest / Math.max(1, asked);
+  }
+
   /** Puts a row's values into the pattern, and returns whether any has changed. */
-  private boolean takeKeys(Batch input, int row, int[] ids) {
+  boolean takeKeys(Batch input, int row, int[] ids) {
     boolean changed = false;
     for (int place = 0; place < PLACES; place++) {
       if (slots[place] != NO_SLOT) {

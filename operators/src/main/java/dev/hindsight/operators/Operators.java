@@ -22,6 +22,7 @@ public final class Operators {
     return switch (plan) {
       case Plan.Match match -> new MatchOperator(match, false);
       case Plan.Count(var pattern, var slot) -> new MatchOperator(pattern, false).counting(slot);
+      case Plan.Sample sample -> new SampleOperator(sample);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
       case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
       case Plan.Filter(var condition) -> new FilterOperator(condition);

@@ -46,6 +46,14 @@ public sealed interface Plan {
    */
   record Count(Match pattern, int slot) implements Plan {}
 
+  /**
+   * Gives each row up to {@code draws} evenly spaced matches, and binds {@code weight} to about how
+   * many each stands for. With no draws it reads none, and gives a row that has any their number.
+   */
+  record Sample(Match pattern, int draws, int weight) implements Plan {
+    public static final int MAX_DRAWS = 256;
+  }
+
   /** Stages, each feeding the next. */
   record Sequence(List<Stage> stages) implements Plan {}
 

@@ -56,6 +56,8 @@ public final class PlanCodec {
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
       case Plan.Count(var pattern, var slot) -> write(out.number(16), pattern).number(slot);
+      case Plan.Sample(var pattern, var draws, var weight) ->
+          write(out.number(18), pattern).number(draws).number(weight);
       case Plan.Seeded(var body, var keys, var slots) ->
           write(out.number(20), body).ints(keys).ints(slots);
       case Plan.Correlated(var body, var keys, var slots) ->
@@ -118,7 +120,9 @@ public final class PlanCodec {
               rows(in));
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
-      case 16 -> count(child.get(), in.natural());
+      case 16 -> new Plan.Count(pattern(child.get()), in.natural());
+      case 18 ->
+          new Plan.Sample(pattern(child.get()), in.below(Plan.Sample.MAX_DRAWS + 1), in.natural());
       case 20 -> new Plan.Seeded(child.get(), in.ints(), in.ints());
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
 
@@ -155,11 +159,11 @@ public final class PlanCodec {
     return Plan.Match.of(places, firstOnly);
   }
 
-  private static Plan count(Plan pattern, int slot) {
-    if (pattern instanceof Plan.Match match) {
-      return new Plan.Count(match, slot);
+  private static Plan.Match pattern(Plan plan) {
+    if (plan instanceof Plan.Match match) {
+      return match;
     }
-    throw Decoder.malformed("a count needs a pattern");
+    throw Decoder.malformed("a count or a sample needs a pattern");
   }
 
   private static Encoder expression(Encoder out, Expression expression) {

@@ -3,6 +3,8 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The first members of an order, with the rows and the cost that {@link Scouts} predict. */
@@ -27,7 +29,7 @@ final class Prospect {
   private int[][] columns;
 
   /** Matches that the scouts have yet to take. Most prospects are dropped before they need to. */
-  private Scouts.@Nullable Finding untaken;
+  private @Nullable Finding untaken;
 
   /** Variables whose values the scouts do not know. */
   private long unknown;
@@ -87,10 +89,16 @@ final class Prospect {
     Operator operator = members.operators[next];
     boolean isKnown = (members.mentions(next) & unknown) == 0;
     if (isKnown && operator instanceof MatchOperator pattern) {
-      return then(next, scouts.at(pattern, columns));
+      return then(next, scouts.at(next, pattern, columns, !members.isLeaf(next, placed)));
     }
     if (isKnown && operator instanceof FilterOperator) {
-      return new Prospect(this, next, scouts.passing(operator, columns, weights), 1);
+      BitSet passing = scouts.passing(operator, columns, weights);
+      long alive = Arrays.stream(weights).filter(weight -> weight > 0).count();
+      Prospect fewer = new Prospect(this, next, (passing.cardinality() + 0.5) / (alive + 1), 1);
+      if (!passing.isEmpty()) {
+        fewer.weigh(scout -> passing.get(scout) ? 1 : 0);
+      }
+      return fewer;
     }
     boolean isFlat = operator instanceof MatchOperator || operator instanceof FilterOperator;
     Prospect longer =
@@ -99,7 +107,7 @@ final class Prospect {
     return longer;
   }
 
-  private Prospect then(int next, Scouts.Finding finding) {
+  private Prospect then(int next, Finding finding) {
     long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
     double before = 0;
     double after = 0;
@@ -113,8 +121,22 @@ final class Prospect {
     Prospect longer = new Prospect(this, next, after > 0 ? after / before : 0.5 / (alive + 1), 1);
     if (!members.isLeaf(next, placed)) {
       longer.untaken = finding;
+    } else if (after > 0) {
+      longer.weigh(scout -> Math.min(most, finding.degrees[scout]));
     }
     return longer;
+  }
+
+  /**
+   * Where each row has a scout, it matters which of them a test drops: that may be the one that
+   * leads to a hub. In a mere sample, those that are dropped still tell of the others.
+   */
+  private void weigh(IntToLongFunction matches) {
+    if (requireNonNull(previous).rows <= weights.length) {
+      double[] before = weights;
+      weights = new double[before.length];
+      Arrays.setAll(weights, scout -> before[scout] * matches.applyAsLong(scout));
+    }
   }
 
   private void takeMatches() {

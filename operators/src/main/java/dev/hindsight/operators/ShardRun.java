@@ -24,7 +24,7 @@ public abstract class ShardRun extends Run implements Terms {
 
   private static final int NEIGHBOURS = 2;
   private static final int PROBE_EFFORT = 8;
-  private static final int ANNOUNCEMENT_GROWTH = 4;
+  private static final int ANNOUNCEMENT_GROWTH = 2;
 
   private final ShardView view;
   private final @Nullable Footprint footprint;
@@ -151,11 +151,15 @@ public abstract class ShardRun extends Run implements Terms {
     return quietEntries != Long.MAX_VALUE;
   }
 
-  /** Notes the matches of a pattern's rows so far, and a guess of those of the rest. */
-  final void expect(long known, long guessed) {
-    if (known > quietEntries) {
-      quietEntries = ANNOUNCEMENT_GROWTH * (known + guessed);
-      announce(known + guessed);
+  /** Whether a pattern with about so many matches must say what to {@link #expect}. */
+  final boolean isLong(long matches) {
+    return matches > quietEntries;
+  }
+
+  final void expect(long matches) {
+    if (isLong(matches)) {
+      quietEntries = ANNOUNCEMENT_GROWTH * matches;
+      announce(matches);
     }
   }
 

@@ -264,7 +264,10 @@ public final class TestFederation implements Network, AutoCloseable {
               new PreparedPlan(
                   outline,
                   choices,
-                  (_, _, _) -> Optional.of(Planner.random(outline, catalog, random))),
+                  // With no guess, or a bad one, scouts find the detour.
+                  (_, _, _) ->
+                      Optional.of(Planner.random(outline, catalog, random))
+                          .filter(_ -> random.nextBoolean())),
               random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
               rows)
           .finished()) {

@@ -31,9 +31,7 @@ final class Conjunctions {
         }
         moves.add(part.moves().getFirst());
       }
-      boolean hasChoice =
-          moves.stream().filter(move -> item(block, move).operation() instanceof Pattern).count()
-              > 1;
+      boolean hasChoice = offersChoice(block, moves);
       gathered.add(hasChoice ? new Part(moves, null, parts.get(at).before()) : parts.get(at));
       at += hasChoice ? moves.size() : 1;
     }
@@ -43,7 +41,7 @@ final class Conjunctions {
   /**
    * The plan of a gathered part. Each member is built to be right in any place that it may take.
    */
-  static Plan plan(
+  static Plan.Conjunction plan(
       Block block,
       Part part,
       RowDemand demand,
@@ -85,6 +83,11 @@ final class Conjunctions {
     }
     return new Plan.Conjunction(
         members, given.toArray(), demand.live().toArray(), demand.distinct(), blindRows);
+  }
+
+  static boolean offersChoice(Block block, List<Choices.Move> moves) {
+    return moves.stream().filter(move -> item(block, move).operation() instanceof Pattern).count()
+        > 1;
   }
 
   private static boolean canMove(Block block, Part part) {

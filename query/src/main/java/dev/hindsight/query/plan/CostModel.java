@@ -66,7 +66,7 @@ final class CostModel {
               : estimates.fanOut(
                   new Step(
                       item.id(),
-                      -1,
+                      Step.OF_LISTS,
                       entry,
                       cardinalities.signature(item, pattern, flow, keys, true)),
                   cardinalities.fanOut(item, pattern, flow, keys));

@@ -18,16 +18,23 @@ public interface Estimates {
 
   /** The same beliefs, having seen that a look-up leads to a hub. */
   default Estimates withHub(Lookup hub, double matchesPerKey) {
-    return new Amended(
-        this, false, lookup -> lookup.equals(hub) ? matchesPerKey : leastMatches(lookup));
-  }
+    Estimates beliefs = this;
+    return new Estimates() {
+      @Override
+      public double fanOut(Step step, double fromCatalog) {
+        return beliefs.fanOut(step, fromCatalog);
+      }
 
-  /**
-   * The same beliefs, but that each step of a modest fan-out drops most rows. A plan on these puts
-   * off the known hubs for as long as it can.
-   */
-  default Estimates hopeful() {
-    return new Amended(this, true, this::leastMatches);
+      @Override
+      public double leastMatches(Lookup lookup) {
+        return lookup.equals(hub) ? matchesPerKey : beliefs.leastMatches(lookup);
+      }
+
+      @Override
+      public boolean filtersKeys() {
+        return beliefs.filtersKeys();
+      }
+    };
   }
 
   /** Whether keys go only to stores that hold them, as key filters see to under learning. */

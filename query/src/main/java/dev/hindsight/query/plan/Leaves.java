@@ -36,6 +36,9 @@ public interface Leaves {
 
   Operator remote(Dispatch dispatch);
 
+  /** One pattern, by whichever reads less: fetching lists, or having each row checked. */
+  Operator listsOrChecks(Dispatch lists, Dispatch checks);
+
   /**
    * Quads as an update in progress sees them.
    *

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves that make one stage: a fragment if there is a site, else one item at the gateway. */
 record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
+  /** The keys and matches that may be asked for in vain, to save a round. */
+  private static final double WASTE_FOR_A_ROUND = 24;
+
   /**
    * Cuts a block's moves into parts, and throws if they are not legal.
    *
@@ -63,9 +66,11 @@ record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
       return at;
     }
     Slots keys = Planner.keys(item, part.moves.getFirst().method(), part.before.possible());
+    double perRow = 1 + part.moves.getFirst().fanOut();
     for (int earlier = 0; earlier < at; earlier++) {
       if (parts.get(earlier).before.certain().containsAll(keys)
-          && parts.get(earlier).moves.getFirst().rows() <= 2 * rows + 32) {
+          && (parts.get(earlier).moves.getFirst().rows() - rows) * perRow
+              <= WASTE_FOR_A_ROUND + rows / 2) {
         return earlier;
       }
     }

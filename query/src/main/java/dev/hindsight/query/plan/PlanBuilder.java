@@ -168,15 +168,42 @@ public final class PlanBuilder {
       slots += OverlayPlan.SLOTS;
       return OverlayPlan.of(pattern, own, keySlot, sources.layout().allStores(), leaves);
     }
-    Slots keys = Planner.keys(item, first.method(), part.before().possible());
+    asksStores = true;
+    Leaves.Dispatch dispatch = dispatch(block, part, first.method(), site, demand, reduction);
+    if (item.operation() instanceof Pattern
+        && first.method() != Choices.Method.BIND
+        && mode == Mode.FRAGMENTS) {
+      return new Plan.External(
+          leaves.listsOrChecks(
+              dispatch, dispatch(block, part, Choices.Method.BIND, site, demand, null)));
+    }
+    Plan sent = new Plan.External(leaves.remote(dispatch));
+    return reduction != null && overlaps(site, demand)
+        ? new Plan.Distinct(sent, dispatch.fragment().outputs())
+        : sent;
+  }
+
+  /** A triple held by two stores counts once, which can only be seen from all of its terms. */
+  private static boolean overlaps(Site site, RowDemand demand) {
+    return Long.bitCount(site.stores()) > 1 && !demand.distinct();
+  }
+
+  private Leaves.Dispatch dispatch(
+      Block block,
+      Part part,
+      Choices.Method method,
+      Site site,
+      RowDemand demand,
+      @Nullable Reduction reduction) {
+    Item item = block.items().get(part.moves().getFirst().position());
+    Slots keys = Planner.keys(item, method, part.before().possible());
     Slots settled = keys.and(part.before().certain());
     Slots bindable = Slots.NONE;
     List<Part> inner = part.inside(block, new Bound(settled, keys, keys.isEmpty()));
     for (Choices.Move move : part.moves()) {
       bindable = bindable.plus(block.items().get(move.position()).variables().possible());
     }
-    // A triple held by two stores counts once, which can only be seen from all of its terms.
-    boolean overlaps = Long.bitCount(site.stores()) > 1 && !demand.distinct();
+    boolean overlaps = overlaps(site, demand);
     Slots outputs =
         (overlaps ? bindable : bindable.and(demand.live().plus(part.before().possible())))
             .minus(settled);
@@ -187,7 +214,7 @@ public final class PlanBuilder {
     RowDemand wanted = RowDemand.all(outputs, demand.distinct());
     Plan plan =
         inner.size() == 1
-            ? item(item, first.method(), inner.getFirst().before(), wanted)
+            ? item(item, method, inner.getFirst().before(), wanted)
             : stages(block, inner, wanted);
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
     if (reduction != null) {
@@ -211,19 +238,15 @@ public final class PlanBuilder {
             expectedBytes);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
-    Leaves.Dispatch dispatch =
-        new Leaves.Dispatch(
-            fragment,
-            site.stores(),
-            route,
-            keySlot,
-            inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
-            demand.rows(),
-            demand.forgets(),
-            route == null ? null : Lookup.of(item, route, keys));
-    asksStores = true;
-    Plan sent = new Plan.External(leaves.remote(dispatch));
-    return reduction != null && overlaps ? new Plan.Distinct(sent, outputs.toArray()) : sent;
+    return new Leaves.Dispatch(
+        fragment,
+        site.stores(),
+        route,
+        keySlot,
+        inner.size() == 1 ? Plan.Stage.UNCOUNTED : item.id(),
+        demand.rows(),
+        demand.forgets(),
+        route == null ? null : Lookup.of(item, route, keys));
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {

@@ -90,6 +90,23 @@ public final class Planner {
         .filter(best -> 2 * best.costMicros() < micros);
   }
 
+  /** The cheapest plan in which one block has a given order. */
+  static Choices reordered(
+      Outline outline, Catalog catalog, Estimates estimates, Block block, int[] positions) {
+    return search(
+        outline,
+        catalog,
+        0,
+        estimates,
+        (plan, legal) -> {
+          if (plan.block().id() != block.id()) {
+            return sensible(plan, legal);
+          }
+          int position = positions[plan.placed().size()];
+          return legal.stream().filter(option -> option.position == position).toList();
+        });
+  }
+
   /** Any legal plan, apt to change its order as it runs, for showing that no answer changes. */
   public static Choices random(Outline outline, Catalog catalog, RandomGenerator random) {
     Choices any =

@@ -10,4 +10,11 @@ package dev.hindsight.query.plan;
  * @param signature equal, in any shape, for steps that ask the same thing (predicate, bound places,
  *     heaviness of constants) about variables that were bound in the same way
  */
-public record Step(int item, long before, long entry, long signature) {}
+public record Step(int item, long before, long entry, long signature) {
+  /** In place of {@code before}: not the join, but the lists that are fetched for it. */
+  static final long OF_LISTS = -1;
+
+  boolean isOfLists() {
+    return before == OF_LISTS;
+  }
+}

@@ -1,11 +1,15 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.operators.Reconnaissance;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.FreeBlock;
 import dev.hindsight.query.plan.Lookup;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +47,18 @@ public final class Detours {
   private static final double MOST_DEBT = 3;
   private static final long REST_NANOS = 20_000_000_000L;
 
+  /** Scouts go out once a run is to read this many short lists' worth of entries. */
+  private static final int LEAST_UNSCOUTED = 4;
+
+  /** While they only agree with the plan, that rises by a factor each time, up to this many. */
+  private static final int MOST_UNSCOUTED = 64;
+
+  private static final double UNSCOUTED_GROWTH = 1.1;
+  private static final int MAX_SCOUTED_PLANS = 16;
+
+  /** An order of items. How each is best joined depends on the magnitude of its rows. */
+  private record Way(List<Integer> items, int magnitude) {}
+
   private record Hub(Lookup lookup, int size) {}
 
   /** One way around, or the knowledge that there is none. A lost update to it does no harm. */
@@ -73,6 +89,10 @@ public final class Detours {
   private final Replanner replanner;
   private final Map<Hub, Detour> known = new ConcurrentHashMap<>(2);
 
+  private final Map<Way, PreparedPlan> scouted = new ConcurrentHashMap<>(2);
+
+  private volatile double unscouted = LEAST_UNSCOUTED;
+
   Detours(PreparedPlan plan, Replanner replanner) {
     this.plan = plan;
     this.replanner = replanner;
@@ -100,32 +120,63 @@ public final class Detours {
 
   /** The way around a look-up that is about to read so many entries for so many keys. */
   Detour around(Query query, Lookup lookup, int keys, long entries) {
-    int size = 0;
-    while (size + 1 < SIZES && entries > least(size + 1)) {
-      size++;
-    }
-    Hub hub = new Hub(lookup, size);
+    Hub hub = hub(lookup, entries);
     Detour detour = known.get(hub);
     if (detour == null) {
       double perKey = EMPHASIS * (double) entries / keys;
-      Replanner avoiding =
-          (given, catalog, more) ->
-              replanner.better(
-                  given, catalog, beliefs -> more.apply(beliefs.withHub(lookup, perKey)));
-      Optional<Choices> other =
-          avoiding.better(plan.choices(), query.catalog(), UnaryOperator.identity());
-      // Beliefs that did not foresee a large hub may not know what would avoid it either.
-      if (other.isEmpty() && size > 0) {
-        other = avoiding.better(plan.choices(), query.catalog(), Estimates::hopeful);
-      }
-      detour =
-          new Detour(other.map(it -> new PreparedPlan(plan.outline(), it, avoiding)).orElse(null));
+      UnaryOperator<Estimates> withHub = beliefs -> beliefs.withHub(lookup, perKey);
+      Optional<Choices> other = replanner.better(plan.choices(), query.catalog(), withHub);
+      detour = new Detour(other.map(it -> new PreparedPlan(plan.outline(), it)).orElse(null));
       known.put(hub, detour);
     }
     return detour;
   }
 
+  /** The entries that a run may read before scouts are worth their rounds. */
+  long unscouted() {
+    return (long) (unscouted * shortList(plan.choices()));
+  }
+
+  /** The plan with a block in the order that scouts have found. */
+  PreparedPlan scouted(FreeBlock block, Reconnaissance.Order order, Catalog catalog) {
+    if (scouted.size() >= MAX_SCOUTED_PLANS) {
+      scouted.clear();
+    }
+    return scouted.computeIfAbsent(
+        new Way(
+            Arrays.stream(order.members()).mapToObj(block::itemOf).toList(),
+            Math.getExponent(order.cost()) / 3),
+        _ -> new PreparedPlan(plan.outline(), block.reordered(catalog, order)));
+  }
+
+  void scoutsAgreed() {
+    unscouted = Math.min(MOST_UNSCOUTED, unscouted * UNSCOUTED_GROWTH);
+  }
+
+  /** An order that has saved much is the next guess at such a list, unless the last still pays. */
+  void scoutsWon(PreparedPlan way, LongList list, boolean savedMuch) {
+    if (savedMuch) {
+      unscouted = LEAST_UNSCOUTED;
+      known.compute(
+          hub(list.lookup(), list.entries()),
+          (_, old) -> old != null && old.credit > 0 ? old : new Detour(way));
+    }
+  }
+
+  /** The entries of a list that is too short to be worth avoiding. */
+  static long shortList(Choices plan) {
+    return (long) REMOTE_FACTOR * plan.blindRows();
+  }
+
+  private Hub hub(Lookup lookup, long entries) {
+    int size = 0;
+    while (size + 1 < SIZES && entries > least(size + 1)) {
+      size++;
+    }
+    return new Hub(lookup, size);
+  }
+
   private long least(int size) {
-    return (long) (REMOTE_FACTOR * Math.pow(SIZE_FACTOR, size) * plan.choices().blindRows());
+    return (long) Math.pow(SIZE_FACTOR, size) * shortList(plan.choices());
   }
 }

@@ -24,6 +24,11 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   @Override
+  public Operator listsOrChecks(Dispatch lists, Dispatch checks) {
+    return new CheckOperator(catalog, lists, checks);
+  }
+
+  @Override
   public Operator overlay(Dispatch stored, boolean named, int originSlot) {
     return new OverlayOperator(
         new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);

@@ -120,7 +120,8 @@ public final class QueryEngine {
   }
 
   /** The same for any run of a race. */
-  RunStats run(Query query, PreparedPlan plan, QueryRun.Budget budget, ResultSink sink, Race race) {
+  RunStats run(
+      Query query, PreparedPlan plan, QueryRun.Budget budget, ResultSink sink, ListWatch watch) {
     Transaction transaction = query.transaction();
     PlanBuilder.Mode mode =
         transaction == null
@@ -140,7 +141,7 @@ public final class QueryEngine {
           new QueryRun(
               federation, query, view, plan.outline().items(), budget, sink, attempt > 1)) {
         sink.served(compiled.served());
-        return run.execute(compiled, plan.outputs(), race);
+        return run.execute(compiled, plan.outputs(), watch);
       } catch (ShardCall.CutShort failure) {
         if (attempt == MAX_ATTEMPTS || !sink.reset()) {
           throw failure;

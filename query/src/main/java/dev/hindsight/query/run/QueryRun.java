@@ -1,5 +1,7 @@
 package dev.hindsight.query.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -12,6 +14,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Lookup;
+import dev.hindsight.query.plan.Sources;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
@@ -61,7 +64,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final ResultSink sink;
 
   private final List<ShardCall> calls = new ArrayList<>();
-  private @Nullable Race race;
+  private @Nullable ListWatch watch;
+  private @Nullable Sources sources;
   private Work ofDetours = Work.NONE;
   private double limitMicros;
 
@@ -105,8 +109,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     limitMicros = budget.micros;
   }
 
-  RunStats execute(PreparedPlan.Compiled plan, int[] outputs, Race itsRace) {
-    race = itsRace;
+  RunStats execute(PreparedPlan.Compiled plan, int[] outputs, ListWatch itsWatch) {
+    watch = itsWatch;
+    sources = plan.sources();
     query.deadline().check();
     try {
       plan.operator()
@@ -228,33 +233,46 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   /** How many index entries a replica may read for a look-up before it tells of them. */
-  long quietEntries(@Nullable Lookup lookup) {
-    return race == null || lookup == null || resultRows > 0
+  long quietEntries(@Nullable Lookup lookup, int shards) {
+    return watch == null || lookup == null || resultRows > 0
         ? Long.MAX_VALUE
-        : race.quietEntries(lookup);
+        : watch.quietEntries(lookup, entriesRead(), shards);
   }
 
-  /** Hears that replicas wait before so many entries. It returns only if they are to read them. */
-  void announced(@Nullable Lookup lookup, int keyCount, long entries) {
-    if (race == null || lookup == null || resultRows > 0) {
+  /** The entries of a list that is too short to be worth avoiding. */
+  long shortList() {
+    return watch == null ? Long.MAX_VALUE : watch.shortList();
+  }
+
+  /** The index entries read so far, with those of detours. */
+  long entriesRead() {
+    return entries() + remoteEntries + ofDetours.entries();
+  }
+
+  Sources sources() {
+    return requireNonNull(sources);
+  }
+
+  /** Hears that replicas wait before a list. It returns only if they are to read it. */
+  void announced(LongList list) {
+    if (watch == null || resultRows > 0) {
       return;
     }
-    RunStats other = race.around(lookup, keyCount, entries, work());
-    if (other != null) {
-      absorb(other);
+    RunStats other = watch.instead(list, this);
+    if (other == null) {
+      return;
     }
-    if (other != null && other.finished()) {
+    if (other.finished()) {
       // History must hear of the hub, or this plan would look good for having stopped.
-      count(lookup.item(), 0, rowsIn()[lookup.item()] > 0 ? entries : 0);
+      int item = list.lookup().item();
+      count(item, 0, rowsIn()[item] > 0 ? list.entries() : 0);
       resultRows = other.resultRows();
-      throw new Left(true);
     }
-    if (race.isLostAt(entries)) {
-      throw new Left(false);
-    }
+    throw new Left(other.finished());
   }
 
-  private void absorb(RunStats other) {
+  /** Counts a detour's work as its own. */
+  void absorb(RunStats other) {
     ofDetours = ofDetours.plus(other.work());
     stores |= other.stores();
     disturbed |= other.disturbed();
@@ -284,7 +302,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
-  private Work work() {
+  Work work() {
     return new Work(
             requests,
             rounds,
@@ -296,7 +314,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         .plus(ofDetours);
   }
 
-  private RunStats stats(boolean finished) {
+  RunStats stats(boolean finished) {
     return new RunStats(
         finished ? rowsIn() : rowsIn().clone(),
         finished ? rowsOut() : rowsOut().clone(),

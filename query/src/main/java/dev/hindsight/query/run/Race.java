@@ -5,34 +5,43 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
+import dev.hindsight.query.plan.FreeBlock;
 import dev.hindsight.query.plan.Lookup;
-import dev.hindsight.query.plan.Work;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's part in a race around hubs.
+ * A query's race around hubs.
  *
  * <p>A replica announces a long list before it reads it, and waits. The run waits too, with all
  * that it has, while a {@link Detours detour} runs on the same snapshot. That gives up at a list
  * nearly as long, and the first run then goes on. So of two hubs only the smaller is read.
+ *
+ * <p>The first detour is a guess, which costs little. Once the query is to read much, scouts go to
+ * the stores, and the order that they find is tried. So what it reads rests on no estimate.
  */
-final class Race {
+final class Race implements ListWatch {
   /** About what an entry costs once it has been sent, and asked about in the next step. */
   private static final double ENTRY_MICROS = 1.5;
 
-  /** A detour may take this much work, and twice that of its longest list. */
+  /** A detour may take this much work, and that of its longest list for each of its steps. */
   private static final double PLAIN_MICROS = 3_000;
 
+  private static final int STEPS = 3;
   private static final double MOST_MICROS = 500_000;
 
-  /**
-   * A detour is left at a list of this share of the hub, as it has the earlier steps to make up.
-   */
+  /** A guess is left at a list of this share of the hub, as it has the earlier steps to make up. */
   private static final double LONGEST_SHARE = 0.75;
 
-  private static final int MAX_DEPTH = 3;
+  /** A run and its guesses read at most this many times what the run may read without scouts. */
+  private static final double GUESSING = 1.6;
+
+  /** Each scouted order that fails has met a hub that the scouts missed. */
+  private static final int MAX_SCOUTED_ORDERS = 4;
+
+  /** An order may read this many times what scouts foresaw. */
+  private static final int SURPRISE = 2;
 
   /** What may befall one plan and not another. */
   private static final Set<ErrorCode> MISHAPS =
@@ -42,93 +51,138 @@ final class Race {
   private final Query query;
   private final PreparedPlan plan;
   private final ResultSink sink;
-  private final @Nullable Race waiting;
-  private final int depth;
-  private final long longest;
-  private final double mostMicros;
 
-  /** Later steps may be as long as one that the run has gone through. */
+  /** Null once no more are to be tried. */
+  private @Nullable Detours detours;
+
+  /** No guess is made at a list as long as one that the run has gone through. */
   private long accepted;
 
-  /** For the first run of a query. */
-  Race(QueryEngine engine, Query query, PreparedPlan plan, ResultSink sink) {
-    this(engine, query, plan, sink, null, Long.MAX_VALUE, MOST_MICROS);
-  }
+  /** The entries up to which scouts have agreed with this run. */
+  private long foreseen;
 
-  private Race(
-      QueryEngine engine,
-      Query query,
-      PreparedPlan plan,
-      ResultSink sink,
-      @Nullable Race waiting,
-      long longest,
-      double mostMicros) {
-    this.mostMicros = mostMicros;
+  private @Nullable Expedition expedition;
+
+  Race(QueryEngine engine, Query query, PreparedPlan plan, ResultSink sink) {
     this.engine = engine;
     this.query = query;
     this.plan = plan;
     this.sink = sink;
-    this.waiting = waiting;
-    this.longest = longest;
-    depth = waiting == null ? 0 : waiting.depth + 1;
+    detours = query.transaction() == null ? plan.detours() : null;
   }
 
-  /** How many index entries a look-up may read unannounced. */
-  long quietEntries(Lookup lookup) {
-    Detours detours = plan.detours();
-    return detours == null || depth == MAX_DEPTH || query.transaction() != null
-        ? longest
-        : Math.min(longest, Math.max(accepted, detours.harmless(lookup)));
+  @Override
+  public long quietEntries(Lookup lookup, long read, int shards) {
+    return detours == null
+        ? Long.MAX_VALUE
+        : ListWatch.shareOf(
+            Math.min(unguessed(detours, lookup), Math.max(shortList(), unscouted(detours) - read)),
+            shards);
   }
 
-  /** Whether the run that waits for this one had better go on. */
-  boolean isLostAt(long entries) {
-    return entries > longest;
+  @Override
+  public long shortList() {
+    return Detours.shortList(plan.choices());
   }
 
-  /**
-   * Runs a detour, if there is one to try. The sink must be empty, and is so again unless the
-   * detour has finished.
-   *
-   * @param sunk the work that this run has done
-   */
-  @Nullable RunStats around(Lookup lookup, int keys, long entries, Work sunk) {
-    Detours detours = plan.detours();
-    if (detours == null
-        || depth == MAX_DEPTH
-        || entries <= quietEntries(lookup)
-        || sunk.micros() >= mostMicros) {
+  @Override
+  public @Nullable RunStats instead(LongList list, QueryRun run) {
+    Detours ways = detours;
+    if (ways == null || run.work().micros() >= MOST_MICROS) {
+      detours = null;
       return null;
     }
-    Detours.Detour detour = detours.around(query, lookup, keys, entries);
-    PreparedPlan other = detour.plan;
-    if (other == null || !detour.isOpen() || isRunning(other)) {
-      return null;
-    }
-    long limit = Math.min(longest, (long) (LONGEST_SHARE * entries));
-    double micros = Math.min(mostMicros - sunk.micros(), PLAIN_MICROS + 2 * ENTRY_MICROS * limit);
-    accepted = 2 * entries;
     try {
-      RunStats run =
-          engine.run(
-              query,
-              other,
-              new QueryRun.Budget(micros, _ -> 0),
-              sink,
-              new Race(engine, query, other, sink, this, limit, micros));
-      double spent = run.work().micros();
-      double hub = ENTRY_MICROS * entries;
-      detour.account(run.finished() ? hub - Math.max(sunk.micros(), spent) : -spent, hub);
-      return run;
+      boolean isMuch = run.entriesRead() + list.entries() > unscouted(ways);
+      FreeBlock block = isMuch ? blockOf(list) : null;
+      long inAll = isMuch && block == null ? Long.MAX_VALUE : (long) (GUESSING * unscouted(ways));
+      RunStats guessed = guess(ways, list, run, inAll - run.entriesRead());
+      return guessed != null || block == null ? guessed : scout(ways, block, list, run);
     } catch (HindsightException failure) {
       if (MISHAPS.contains(failure.code()) && sink.reset()) {
+        detours = null;
         return null;
       }
       throw failure;
     }
   }
 
-  private boolean isRunning(PreparedPlan other) {
-    return plan.id().equals(other.id()) || (waiting != null && waiting.isRunning(other));
+  /** The entries that the run may read in all before scouts are sent. */
+  private long unscouted(Detours ways) {
+    return Math.max(foreseen, ways.unscouted());
+  }
+
+  private long unguessed(Detours ways, Lookup lookup) {
+    return Math.max(accepted, ways.harmless(lookup));
+  }
+
+  private @Nullable FreeBlock blockOf(LongList list) {
+    int item = list.lookup().item();
+    return expedition != null && expedition.block.member(item) >= 0
+        ? expedition.block
+        : FreeBlock.around(plan.outline(), plan.choices(), item);
+  }
+
+  private @Nullable RunStats guess(Detours ways, LongList list, QueryRun run, long most) {
+    if (most < shortList() || list.entries() <= unguessed(ways, list.lookup())) {
+      return null;
+    }
+    Detours.Detour detour = ways.around(query, list.lookup(), list.keys(), list.entries());
+    PreparedPlan other = detour.plan;
+    if (other == null || !detour.isOpen() || other.id().equals(plan.id())) {
+      return null;
+    }
+    accepted = 2 * list.entries();
+    double sunk = run.work().micros();
+    // Each row of its longest list will be looked up again.
+    long longest = Math.min(most / 2, (long) (LONGEST_SHARE * list.entries()));
+    RunStats tried =
+        detour(other, new Allowance(longest, Math.min(most, STEPS * longest), shortList()), run);
+    double spent = tried.work().micros();
+    double hub = ENTRY_MICROS * list.entries();
+    detour.account(tried.finished() ? hub - Math.max(sunk, spent) : -spent, hub);
+    return tried.finished() ? tried : null;
+  }
+
+  private @Nullable RunStats scout(Detours ways, FreeBlock block, LongList list, QueryRun run) {
+    if (expedition == null || expedition.block != block) {
+      expedition = new Expedition(block, run, plan.choices().blindRows(), list.entries());
+    }
+    expedition.met(list);
+    for (int tried = 0; tried < MAX_SCOUTED_ORDERS && run.work().micros() < MOST_MICROS; tried++) {
+      Expedition.Advice advice = expedition.around(list);
+      if (advice == null) {
+        break;
+      }
+      PreparedPlan other = ways.scouted(block, advice.order(), query.catalog());
+      long longest = shortList() + (long) Math.min(SURPRISE * advice.order().cost(), MOST_MICROS);
+      Allowance allowance = new Allowance(longest, STEPS * longest, shortList());
+      RunStats stats = detour(other, allowance, run);
+      if (stats.finished()) {
+        ways.scoutsWon(other, list, 2 * stats.work().entries() < advice.onward());
+        return stats;
+      }
+      LongList missed = allowance.lostAt();
+      if (missed == null || block.member(missed.lookup().item()) < 0) {
+        break;
+      }
+      expedition.met(other.choices(), advice.order().members(), missed);
+    }
+    if (foreseen == 0) {
+      ways.scoutsAgreed();
+    }
+    double ahead = Math.min(Math.max((double) list.entries(), expedition.leastCost()), MOST_MICROS);
+    foreseen = run.entriesRead() + (long) (SURPRISE * ahead);
+    return null;
+  }
+
+  private RunStats detour(PreparedPlan other, Allowance allowance, QueryRun first) {
+    double micros =
+        Math.min(
+            MOST_MICROS - first.work().micros(),
+            PLAIN_MICROS + STEPS * ENTRY_MICROS * allowance.longest);
+    RunStats stats = engine.run(query, other, new QueryRun.Budget(micros, _ -> 0), sink, allowance);
+    first.absorb(stats);
+    return stats;
   }
 }

@@ -16,7 +16,9 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A fragment that stores run: how it is sent to a shard, and how the first rows are read. */
 final class RemoteFragment {
@@ -55,9 +57,17 @@ final class RemoteFragment {
     return defaultAsNamed ? new Dataset(null, dataset.defaultGraphs()) : dataset;
   }
 
-  /** Sends a shard its keys, in as many requests as they need. */
+  /**
+   * Sends a shard its keys, in as many requests as they need. It will announce over {@code quiet}
+   * entries.
+   */
   void send(
-      QueryRun run, TupleSet tuples, ShardRouter.Target target, boolean overlaps, List<Sent> into) {
+      QueryRun run,
+      TupleSet tuples,
+      ShardRouter.Target target,
+      boolean overlaps,
+      long quiet,
+      List<Sent> into) {
     Catalog catalog = run.query().catalog();
     Shard shard = target.shard();
     int width = fragment.keys().length;
@@ -87,7 +97,7 @@ final class RemoteFragment {
               catalog.version(),
               catalog.lastCommit(shard.id()),
               firstPageRows(run),
-              quietEntries(run),
+              quiet,
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
               run.footprint() != null,
@@ -110,17 +120,20 @@ final class RemoteFragment {
   /**
    * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
    * size, so a short answer may take many. They are asked for in turn, so that all shards work.
+   *
+   * @return null if too many entries are announced
    */
-  List<List<Page>> firstPages(QueryRun run, List<Sent> calls, int keyCount) {
+  @Nullable List<List<Page>> firstPages(
+      QueryRun run, List<Sent> calls, int keyCount, LongPredicate tooLong) {
     int full = firstPageRows(run);
     // With this many rows in hand from one shard, slower ones are waited for only briefly.
     int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
     List<List<Page>> pages = new ArrayList<>(calls.size());
     calls.forEach(_ -> pages.add(new ArrayList<>(1)));
     int[] rows = new int[calls.size()];
-    int most = 0;
+    int fullest = 0;
     boolean more = true;
-    for (int turn = 0; more && (turn < BRIEF_TURNS || most < enough); turn++) {
+    for (int turn = 0; more && (turn < BRIEF_TURNS || fullest < enough); turn++) {
       more = false;
       long announced = 0;
       long read = 0;
@@ -129,7 +142,7 @@ final class RemoteFragment {
           Page page = nextPage(run, calls.get(i), full);
           pages.get(i).add(page);
           rows[i] += page.rows();
-          most = Math.max(most, rows[i]);
+          fullest = Math.max(fullest, rows[i]);
           announced += page.announced();
           read += page.announced() == 0 ? page.entries() : 0;
           if (rows[i] < full && !page.isLast()) {
@@ -141,7 +154,13 @@ final class RemoteFragment {
         }
       }
       if (announced > 0) {
-        run.announced(dispatch.lookup(), keyCount, announced + read);
+        if (tooLong.test(announced + read)) {
+          return null;
+        }
+        if (dispatch.lookup() != null) {
+          run.announced(
+              new LongList(dispatch.lookup(), fragment.items(), keyCount, announced + read));
+        }
         for (int i = 0; i < rows.length; i++) {
           if (rows[i] < full) {
             calls.get(i).call.readAhead(full);
@@ -152,12 +171,11 @@ final class RemoteFragment {
     return pages;
   }
 
-  /** A hub may lie in one store or be spread over all. Under a LIMIT it is not read whole. */
-  private long quietEntries(QueryRun run) {
-    long inAll = run.quietEntries(dispatch.lookup());
-    return inAll == Long.MAX_VALUE || dispatch.pageRows() != Long.MAX_VALUE
+  /** What each of some shards may read unannounced. Under a LIMIT no list is read whole. */
+  long quietEntries(QueryRun run, long most, int shards) {
+    return dispatch.pageRows() != Long.MAX_VALUE || shards == 0
         ? Long.MAX_VALUE
-        : (long) (inAll / Math.sqrt(Long.bitCount(dispatch.stores())));
+        : Math.min(ListWatch.shareOf(most, shards), run.quietEntries(dispatch.lookup(), shards));
   }
 
   int firstPageRows(QueryRun run) {

@@ -16,7 +16,9 @@ import dev.hindsight.query.prune.Covers;
 import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.query.run.RemoteFragment.Sent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -62,13 +64,22 @@ final class RemoteOperator implements Operator {
   public void prefetch(Run run, Batch input) {
     QueryRun query = (QueryRun) run;
     if (query.mayAskAhead()) {
-      ask(query, memory(run, input), input, -1L, true);
+      ask(query, memory(run, input), input, -1L, true, query.shortList());
     }
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     return join((QueryRun) run, input, -1L, true, sink);
+  }
+
+  boolean hasAsked(Run run) {
+    return run.existing(this) != null;
+  }
+
+  /** Leaves the rows to another operator if they would take more than so many entries. */
+  boolean runUnlessLonger(QueryRun run, Batch input, Sink sink, long entries, Operator other) {
+    return join(run, input, -1L, true, sink, Math.max(entries, run.shortList()), other);
   }
 
   /** Ends the run's requests, and forgets its rows. */
@@ -80,8 +91,21 @@ final class RemoteOperator implements Operator {
   }
 
   private boolean join(QueryRun run, Batch input, long stores, boolean covered, Sink sink) {
+    return join(run, input, stores, covered, sink, Long.MAX_VALUE, this);
+  }
+
+  private boolean join(
+      QueryRun run,
+      Batch input,
+      long stores,
+      boolean covered,
+      Sink sink,
+      long mostEntries,
+      Operator otherwise) {
     Memory memory = memory(run, input);
-    Batch keyed = input.with(dispatch.keySlot(), ask(run, memory, input, stores, covered));
+    int sentAhead = memory.unreadKeys;
+    int[] numbers = ask(run, memory, input, stores, covered, mostEntries);
+    Batch keyed = input.with(dispatch.keySlot(), numbers);
     Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
     List<Sent> pending = memory.pending;
     if (pending.isEmpty()) {
@@ -89,7 +113,21 @@ final class RemoteOperator implements Operator {
       memory.unreadKeys = 0;
       return memory.rows.join(run, keyed, unkeyed);
     }
-    List<List<Page>> pages = remote.firstPages(run, pending, Math.max(1, memory.unreadKeys));
+    // Keys that were sent ahead, and whose rows have since been dropped, are not worth a long list.
+    LongPredicate tooLong =
+        entries ->
+            entries > mostEntries
+                || (sentAhead > 0
+                    && entries > run.shortList()
+                    && Arrays.stream(numbers).distinct().count() < memory.unreadKeys);
+    List<List<Page>> pages =
+        remote.firstPages(run, pending, Math.max(1, memory.unreadKeys), tooLong);
+    if (pages == null) {
+      discard(run);
+      return otherwise == this
+          ? join(run, input, stores, covered, sink)
+          : otherwise.run(run, input, sink);
+    }
     boolean complete = true;
     for (List<Page> own : pages) {
       complete &= own.getLast().isLast();
@@ -148,8 +186,10 @@ final class RemoteOperator implements Operator {
    * Sends the keys that are new, and returns each row's key number.
    *
    * @param covered whether to leave out the stores that {@link Covers} allows
+   * @param quiet the most entries that may be read unannounced
    */
-  private int[] ask(QueryRun run, Memory memory, Batch input, long stores, boolean covered) {
+  private int[] ask(
+      QueryRun run, Memory memory, Batch input, long stores, boolean covered, long quiet) {
     int first = memory.keys.size();
     int[][] columns = input.columns(fragment.keys());
     int[] numbers = new int[input.size()];
@@ -176,18 +216,19 @@ final class RemoteOperator implements Operator {
               run.federation().filters(),
               covers);
 
-      send(run, memory, targets);
+      send(run, memory, targets, quiet);
     }
     return numbers;
   }
 
-  private void send(QueryRun run, Memory memory, List<ShardRouter.Target> targets) {
+  private void send(QueryRun run, Memory memory, List<ShardRouter.Target> targets, long quiet) {
     boolean overlaps =
         !fragment.distinct()
             && targets.size() > 1
             && targets.getFirst().shard().store() != targets.getLast().shard().store();
+    long ofEach = remote.quietEntries(run, quiet, targets.size());
     for (ShardRouter.Target target : targets) {
-      remote.send(run, memory.keys, target, overlaps, memory.pending);
+      remote.send(run, memory.keys, target, overlaps, ofEach, memory.pending);
     }
   }
 
@@ -203,7 +244,7 @@ final class RemoteOperator implements Operator {
       Sent sent = memory.pending.get(i);
       overlaps |= sent.overlaps();
       answering += total > before ? 1 : 0;
-      if (pages.get(i).size() == 1 && pages.get(i).getFirst().entries() == 0) {
+      if (pages.get(i).size() == 1 && pages.get(i).getFirst().entries() == 0 && total == before) {
         router.wasted(run.query(), run.federation().filters(), sent.call().shard());
       }
     }

@@ -15,7 +15,6 @@ import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Planner;
-import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -115,22 +114,59 @@ class RaceTest {
   }
 
   @Test
-  void whereBeliefsShowNoWayAroundALargeHubHopefulOnesAreTried() {
-    List<Double> believed = new ArrayList<>();
-    Step any = choices.blocks().getFirst().getFirst().step();
-    PreparedPlan stuck =
-        new PreparedPlan(
-            outline,
-            choices,
-            (_, _, amendment) -> {
-              believed.add(amendment.apply(Estimates.CATALOG).fanOut(any, 40));
-              return Optional.empty();
-            });
+  void whereBeliefsShowNoWayAroundAHubScoutsFindIt() {
+    Outcome outcome = run(unplanned(), 0, 500);
 
-    run(stuck, 0, 500);
+    assertEquals(fixed(0, 500).rows, outcome.rows);
+    assertTrue(outcome.work.entries() < 100, outcome.work.toString());
+    assertEquals(0, federation.openCursors());
+  }
 
-    assertEquals(40, believed.get(0));
-    assertTrue(believed.get(1) < 1);
+  @Test
+  void theOrderThatScoutsFoundIsTheNextGuess() {
+    PreparedPlan plan = unplanned();
+    Work scouted = run(plan, 0, 500).work;
+
+    Outcome guessed = run(plan, 0, 501);
+
+    assertEquals(fixed(0, 501).rows, guessed.rows);
+    assertTrue(guessed.work.entries() < 20, guessed.work.toString());
+    assertTrue(guessed.work.rounds() < scouted.rounds() - 2, guessed.work + " " + scouted);
+  }
+
+  @Test
+  void scoutsThatOnlyAgreeAreSentLater() {
+    PreparedPlan plan = unplanned();
+    long before = plan.detours().unscouted();
+
+    assertEquals(fixed(1, 0).rows, run(plan, 1, 0).rows);
+    assertEquals(fixed(0, 0).rows, run(plan, 0, 0).rows);
+
+    assertTrue(plan.detours().unscouted() > before);
+  }
+
+  @Test
+  void aFewRowsAreCheckedAndNoHubIsFetchedForThem() {
+    // The town's sites are read first, so the last pattern could fetch all that each site has.
+    for (String maker : List.of("maker500", "maker1")) {
+      Query query =
+          federation.query(
+              Queries.parse(
+                  "PREFIX : <urn:x:> SELECT * { ?y :in :town0 . ?x :madeBy :%s . ?r :about ?x . ?r :site ?y }"
+                      .formatted(maker),
+                  null));
+      Outline shape = Outline.of(query.shape());
+      PreparedPlan fetching =
+          inOrder(shape, Choices.Method.BIND_OBJECT, ":in>", ":madeBy>", ":about>", ":site>");
+      PreparedPlan checking =
+          inOrder(shape, Choices.Method.BIND, ":in>", ":madeBy>", ":about>", ":site>");
+
+      Outcome outcome = run(fetching, query);
+
+      assertEquals(run(checking, query).rows, outcome.rows);
+      assertEquals(run(checking, query).work.entries(), outcome.work.entries());
+      assertEquals(0, federation.openCursors());
+    }
   }
 
   @Test
@@ -143,7 +179,7 @@ class RaceTest {
 
   @Test
   void aHubWithNoWayAroundIsAnnouncedOnlyUntilThatIsKnown() {
-    PreparedPlan stuck = new PreparedPlan(outline, choices, (_, _, _) -> Optional.empty());
+    PreparedPlan stuck = unplanned();
     long before = stuck.detours().harmless(hubLookup(stuck));
 
     Outcome first = run(stuck, 1, 0);
@@ -162,6 +198,33 @@ class RaceTest {
     IntStream.range(0, 30).forEach(_ -> run(racing, 1, 0));
 
     assertFalse(detour.isOpen());
+  }
+
+  private PreparedPlan unplanned() {
+    return new PreparedPlan(outline, choices, (_, _, _) -> Optional.empty());
+  }
+
+  /** The patterns by a part of their text, with a method for the last. */
+  private static PreparedPlan inOrder(Outline shape, Choices.Method last, String... patterns) {
+    List<Choices.Move> any =
+        Planner.choose(shape, federation.catalog(), 0, Estimates.CATALOG).blocks().getFirst();
+    List<Choices.Move> moves = new ArrayList<>();
+    for (String pattern : patterns) {
+      Choices.Move move =
+          any.stream()
+              .filter(it -> shape.describe(it.step().item()).contains(pattern))
+              .findFirst()
+              .orElseThrow();
+      moves.add(
+          new Choices.Move(
+              move.position(),
+              moves.size() + 1 == patterns.length ? last : Choices.Method.BIND,
+              move.step(),
+              0,
+              0,
+              0));
+    }
+    return new PreparedPlan(shape, new Choices(List.of(moves), 0));
   }
 
   /** The second step of the plan, which goes from an object to its subjects. */
@@ -194,11 +257,15 @@ class RaceTest {
 
   /** Runs with the constant that the plan starts from, and the other. */
   private Outcome run(PreparedPlan plan, int first, int second) {
+    return run(plan, query(first, second));
+  }
+
+  private static Outcome run(PreparedPlan plan, Query query) {
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats =
         federation.run(
             new QueryEngine(federation, Endpoints.NONE),
-            query(first, second),
+            query,
             plan,
             Double.POSITIVE_INFINITY,
             rows);

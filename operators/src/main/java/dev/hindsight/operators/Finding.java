@@ -1,0 +1,70 @@
+package dev.hindsight.operators;
+
+import static dev.hindsight.operators.MatchOperator.NO_SLOT;
+import static dev.hindsight.operators.MatchOperator.PLACES;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The matches of one pattern for each of some {@link Scouts}. */
+abstract sealed class Finding permits NearFinding, FarFinding {
+  /** The value of a scout that found no match. */
+  static final int LOST = Integer.MIN_VALUE;
+
+  final MatchOperator pattern;
+
+  /** The scouts' values by place of the pattern; null where they have none. */
+  final int[][] keys;
+
+  final long[] degrees;
+
+  private int @Nullable [][] drawn;
+
+  Finding(MatchOperator pattern, int[][] keys, int scouts) {
+    this.pattern = pattern;
+    this.keys = keys;
+    degrees = new long[scouts];
+  }
+
+  /** Writes one match for each scout that has any, by place. */
+  abstract void draw(int[][] values);
+
+  /** The scouts' values with those of one match each. */
+  final int[][] extend(int[][] columns) {
+    if (drawn == null) {
+      drawn = new int[PLACES][];
+      for (int place = 0; place < PLACES; place++) {
+        if (pattern.slot(place) != NO_SLOT && keys[place] == null) {
+          drawn[place] = new int[degrees.length];
+          Arrays.fill(drawn[place], LOST);
+        }
+      }
+      draw(drawn);
+    }
+    int[][] longer = columns.clone();
+    for (int place = 0; place < PLACES; place++) {
+      if (drawn[place] != null) {
+        longer[pattern.slot(place)] = drawn[place];
+      }
+    }
+    return longer;
+  }
+
+  /** The end of the scouts from one on that have its keys, and so share a list. */
+  final int endOfEqualKeys(int first) {
+    for (int end = first + 1; end < degrees.length; end++) {
+      for (int[] column : keys) {
+        if (column != null && column[end] != column[first]) {
+          return end;
+        }
+      }
+    }
+    return degrees.length;
+  }
+
+  /** Scouts that share a list take evenly spaced matches. Where they lie varies by list. */
+  final long placeInList(int scout, int first, int end) {
+    double offset = ((first + 1) * 0.618_034) % 1;
+    return (long) ((scout - first + offset) * degrees[first] / (end - first));
+  }
+}

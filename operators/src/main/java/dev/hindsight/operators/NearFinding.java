@@ -1,0 +1,65 @@
+package dev.hindsight.operators;
+
+import static dev.hindsight.operators.MatchOperator.PLACES;
+
+import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
+
+/** What scouts find in the local shard. */
+final class NearFinding extends Finding {
+  private final ShardRun run;
+  private final ShardView.Cursor cursor;
+  private final int[] ids;
+
+  NearFinding(
+      ShardRun run, ShardView.Cursor cursor, MatchOperator pattern, int[][] keys, int scouts) {
+    super(pattern, keys, scouts);
+    this.run = run;
+    this.cursor = cursor;
+    ids = pattern.constants(run);
+    for (int first = 0, end; first < scouts; first = end) {
+      end = endOfEqualKeys(first);
+      Arrays.fill(degrees, first, end, seek(first) ? cursor.estimate() : 0);
+    }
+  }
+
+  @Override
+  void draw(int[][] values) {
+    for (int first = 0, end; first < degrees.length; first = end) {
+      end = endOfEqualKeys(first);
+      if (degrees[first] > 0 && seek(first)) {
+        spread(values, first, end);
+      }
+    }
+  }
+
+  private void spread(int[][] values, int first, int end) {
+    long passed = 0;
+    for (int scout = first; scout < end; scout++) {
+      long wanted = placeInList(scout, first, end);
+      if (wanted >= passed) {
+        cursor.skip(wanted - passed);
+        run.scanned(cursor.next(values[0], values[1], values[2], values[3], scout, scout + 1));
+        passed = wanted + 1;
+        continue;
+      }
+      for (int[] column : values) {
+        if (column != null) {
+          column[scout] = column[scout - 1];
+        }
+      }
+    }
+  }
+
+  private boolean seek(int scout) {
+    for (int place = 0; place < PLACES; place++) {
+      if (keys[place] != null) {
+        if (keys[place][scout] == LOST) {
+          return false;
+        }
+        ids[place] = keys[place][scout];
+      }
+    }
+    return run.peek(cursor, ids, pattern.isNamed());
+  }
+}
