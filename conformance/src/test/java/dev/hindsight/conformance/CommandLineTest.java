@@ -81,6 +81,9 @@ class CommandLineTest {
     assertEquals(
         "?s       ?o\n<urn:c>  \"x\"\n(1 row)\n",
         succeeds("query", url, "--file", query, "--format", "table"));
+    assertEquals(
+        "<urn:c> <urn:written> \"x\" .\n",
+        succeeds("query", url, "--format", "nt", "CONSTRUCT WHERE { ?s <urn:written> ?o }"));
     assertTrue(succeeds("explain", url, "--analyze", "--file", query).contains("drugs"));
     assertTrue(succeeds("export", url).contains("<urn:c> <urn:written> \"x\" <urn:store:drugs>"));
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Operand;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -9,19 +10,35 @@ import java.util.function.Supplier;
  * of the rows added must keep their meaning until the last result is taken.
  */
 public interface Accumulator {
+  int ROWS_PER_CHECKPOINT = 128;
+
   /** Compiles an aggregate. The supplier is shared; each run takes its own accumulator from it. */
   static Supplier<Accumulator> compile(Aggregate aggregate) {
     List<Formula> arguments = aggregate.arguments().stream().map(Formulas::compile).toList();
+    int slot =
+        !aggregate.star() && aggregate.arguments().getFirst() instanceof Operand.Variable(int own)
+            ? own
+            : -1;
     return () -> {
       Accumulator all =
           aggregate.kind() == Aggregate.Kind.COUNT
               ? new CountAccumulator(aggregate.star() ? null : arguments.getFirst())
-              : new FoldAccumulator(arguments.getFirst(), () -> Fold.of(aggregate));
+              : new FoldAccumulator(arguments.getFirst(), slot, () -> Fold.of(aggregate));
       return aggregate.distinct() ? new DistinctAccumulator(arguments, all) : all;
     };
   }
 
   void add(Scope scope, int[][] columns, int row, int group);
+
+  /** Adds a row for each of some groups. */
+  default void addAll(Scope scope, int[][] columns, int[] groups) {
+    for (int row = 0; row < groups.length; row++) {
+      add(scope, columns, row, groups[row]);
+      if (row % ROWS_PER_CHECKPOINT == ROWS_PER_CHECKPOINT - 1) {
+        scope.checkpoint();
+      }
+    }
+  }
 
   /**
    * A term's id, or {@link Terms#UNBOUND}. A group that got no row has the empty group's result.

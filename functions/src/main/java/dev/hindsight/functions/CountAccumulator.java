@@ -27,6 +27,17 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
+  public void addAll(Scope scope, int[][] columns, int[] groups) {
+    if (argument != null) {
+      Accumulator.super.addAll(scope, columns, groups);
+      return;
+    }
+    for (int group : groups) {
+      add(scope, columns, 0, group);
+    }
+  }
+
+  @Override
   public int result(Scope scope, int group) {
     return scope.terms().intern(Term.integer(group < counts.length ? counts[group] : 0));
   }

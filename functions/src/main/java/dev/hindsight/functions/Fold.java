@@ -46,6 +46,16 @@ interface Fold {
     };
   }
 
+  /** One that takes a value many times as quickly as once. */
+  interface Repeating extends Fold {
+    void add(@Nullable Term value, int times);
+
+    @Override
+    default void add(@Nullable Term value) {
+      add(value, 1);
+    }
+  }
+
   /** COUNT. Its state is what {@link CountAccumulator} drains. */
   final class Count implements Fold {
     private long count;
@@ -72,7 +82,7 @@ interface Fold {
   }
 
   /** Adds exactly and rounds once, since rounding at each step would depend on the order. */
-  final class Sum implements Fold {
+  final class Sum implements Repeating {
     private final boolean average;
     private Numeric.Type type = Numeric.Type.INTEGER;
     private BigDecimal finite = BigDecimal.ZERO;
@@ -85,17 +95,17 @@ interface Fold {
     }
 
     @Override
-    public void add(@Nullable Term value) {
+    public void add(@Nullable Term value, int times) {
       Numeric number = value == null ? null : Numeric.of(value);
       if (number == null) {
         failed = true;
         return;
       }
-      count++;
+      count += times;
       type = type.widest(number.type());
       if (number.isFinite()) {
-        finite =
-            finite.add(number.type().isExact() ? number.exact() : new BigDecimal(number.real()));
+        BigDecimal exact = number.type().isExact() ? number.exact() : new BigDecimal(number.real());
+        finite = finite.add(times == 1 ? exact : exact.multiply(BigDecimal.valueOf(times)));
       } else {
         infinite += number.real();
       }
@@ -131,7 +141,7 @@ interface Fold {
   }
 
   /** MIN or MAX in the order of ORDER BY, where an error is lowest. Spelling breaks ties. */
-  final class Extreme implements Fold {
+  final class Extreme implements Repeating {
     private final Comparator<SortKey> direction;
     private final boolean lowest;
     private @Nullable SortKey best;
@@ -143,7 +153,7 @@ interface Fold {
     }
 
     @Override
-    public void add(@Nullable Term value) {
+    public void add(@Nullable Term value, int times) {
       if (value == null) {
         sawError = true;
         return;

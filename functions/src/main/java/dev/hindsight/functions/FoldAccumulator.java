@@ -6,17 +6,26 @@ import dev.hindsight.core.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An aggregate that looks at its values, with one {@link Fold} for each group. */
 final class FoldAccumulator implements Accumulator {
   private static final int BYTES_PER_GROUP = 96;
 
+  private static final int LEAST_COUNTED_ROWS = 256;
+
   private final Formula argument;
+
+  /** The argument's, if that is a variable . Otherwise negative. */
+  private final int slot;
+
+  private @Nullable Repeats repeats;
   private final Supplier<Fold> empty;
   private final List<Fold> folds = new ArrayList<>();
   private long heldBytes;
 
-  FoldAccumulator(Formula argument, Supplier<Fold> empty) {
+  FoldAccumulator(Formula argument, int slot, Supplier<Fold> empty) {
+    this.slot = slot;
     this.argument = argument;
     this.empty = empty;
   }
@@ -27,6 +36,29 @@ final class FoldAccumulator implements Accumulator {
     heldBytes -= fold.heldBytes();
     fold.add(argument.term(Row.of(scope, columns, row)));
     heldBytes += fold.heldBytes();
+  }
+
+  @Override
+  public void addAll(Scope scope, int[][] columns, int[] groups) {
+    if (groups.length < LEAST_COUNTED_ROWS
+        || slot < 0
+        || slot >= columns.length
+        || columns[slot] == null
+        || !(fold(groups[0]) instanceof Fold.Repeating)) {
+      Accumulator.super.addAll(scope, columns, groups);
+      return;
+    }
+    repeats = repeats == null ? new Repeats() : repeats;
+    repeats.count(
+        scope,
+        columns[slot],
+        groups,
+        (group, id, times) -> {
+          Fold.Repeating fold = (Fold.Repeating) fold(group);
+          heldBytes -= fold.heldBytes();
+          fold.add(id == Terms.UNBOUND ? null : scope.terms().term(id), times);
+          heldBytes += fold.heldBytes();
+        });
   }
 
   @Override

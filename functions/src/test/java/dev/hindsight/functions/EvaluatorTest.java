@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class EvaluatorTest {
   private final TestScope scope = new TestScope();
@@ -230,6 +231,35 @@ class EvaluatorTest {
     scope.assertIs(expected, accumulator.result(scope, 0));
     scope.assertIs(expected, accumulator.result(scope, 99));
     scope.assertIs(empty, accumulator.result(scope, 500));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUM", "AVG", "MIN", "MAX", "COUNT"})
+  void aBatchWithRepeatsGivesWhatItsRowsDoOneByOne(Aggregate.Kind kind) {
+    Aggregate aggregate =
+        new Aggregate(1, kind, false, false, List.of(new Operand.Variable(0)), "");
+    Accumulator single = Accumulator.compile(aggregate).get();
+    Accumulator batched = Accumulator.compile(aggregate).get();
+    Random random = new Random(1);
+    int[] groups = random.ints(20_000, 0, 4).toArray();
+    List<String> endings = List.of("", ".25", "e-3", "");
+    int[][] columns = {
+      IntStream.of(groups)
+          .map(
+              group ->
+                  group == 3 && random.nextInt(999) == 0
+                      ? 0
+                      : scope.id(random.nextInt(-1500, 1500) + endings.get(group)))
+          .toArray()
+    };
+    scope.checkpointsLeft = Integer.MAX_VALUE;
+
+    batched.addAll(scope, columns, groups);
+    IntStream.range(0, groups.length).forEach(row -> single.add(scope, columns, row, groups[row]));
+
+    for (int group = 0; group < 5; group++) {
+      assertEquals(single.result(scope, group), batched.result(scope, group));
+    }
   }
 
   @Test

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** GROUP BY and aggregates, by hashing. */
 final class GroupOperator implements Operator {
+  private static final int ROWS_PER_STEP = 256;
+
   private final Operator source;
   private final int[] keys;
   private final List<Aggregate> aggregates;
@@ -56,12 +58,18 @@ final class GroupOperator implements Operator {
     @Override
     public boolean accept(Batch batch) {
       int[][] keyColumns = batch.columns(keys);
-      for (int row = 0; row < batch.size(); row++) {
-        int group = groups.add(keyColumns, row);
-        for (Accumulator accumulator : accumulators) {
-          accumulator.add(run, batch.columns(), row, group);
+      int[] numbers = new int[batch.size()];
+      // With no keys, every row is in the first one's group.
+      int looked = keys.length == 0 ? Math.min(1, numbers.length) : numbers.length;
+      for (int from = 0; from < looked; from += ROWS_PER_STEP) {
+        int to = Math.min(looked, from + ROWS_PER_STEP);
+        for (int row = from; row < to; row++) {
+          numbers[row] = groups.add(keyColumns, row);
         }
-        run.spend(2);
+        run.spend(2L * (to - from));
+      }
+      for (Accumulator accumulator : accumulators) {
+        accumulator.addAll(run, batch.columns(), numbers);
       }
       long bytes = JoinTable.bytes(keys.length, groups.size());
       for (Accumulator accumulator : accumulators) {

@@ -28,6 +28,9 @@ public final class Endpoint {
   private static final int CONNECT_MILLIS = 10_000;
   private static final int QUERY_MILLIS = 60_000;
 
+  /** Longer than a gateway's usual deadline. */
+  private static final int SILENCE_MILLIS = 330_000;
+
   /** Writes a request's body. */
   @FunctionalInterface
   public interface Body {
@@ -125,6 +128,7 @@ public final class Endpoint {
       throws IOException {
     HttpURLConnection connection = open(address.resolve(relative));
     connection.setRequestProperty("Accept", accept);
+    connection.setReadTimeout(SILENCE_MILLIS);
     try (InputStream in = send(connection, contentType, out -> out.write(body))) {
       in.transferTo(answer);
     }

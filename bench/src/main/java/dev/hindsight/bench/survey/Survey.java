@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Loads items of each size, times every task on them, and prints a table. */
 public final class Survey {
   /** Items in each file that is loaded at the start, and graphs in each update. */
-  private static final int FILE_ITEMS = 100_000;
+  private static final int FILE_ITEMS = 10_000;
 
   private static final int UPDATE_GRAPHS = 200;
   private static final int LEAST_PARTS = 2;

@@ -107,6 +107,7 @@ class QueriesTest extends OnSmallCluster {
         "504 DEADLINE",
         client.get("/sparql?timeout=0.3&query=" + Client.encode(ENDLESS)).problem());
     SmallCluster.await(() -> !isRunning());
+    client.get("/sparql?timeout=0&query=" + Client.encode("ASK {}")).ok();
   }
 
   @Test
