@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 | Entry | Decided |
 |---|---|
+| [Many graphs](many-graphs.md) | The catalog keeps names while they fit, then prefixes. Segments index each graph by blocks of rows. |
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |

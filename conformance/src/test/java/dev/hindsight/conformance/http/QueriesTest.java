@@ -176,7 +176,7 @@ class QueriesTest extends OnSmallCluster {
     for (String oneGraph :
         List.of("SELECT * { GRAPH <urn:g> { ?s ?p ?o } }", "SELECT * FROM <urn:g> { ?s ?p ?o }")) {
       assertEquals(
-          "stores", client.get(target + Client.encode(oneGraph)).ok().header("Hindsight-Served"));
+          "copy", client.get(target + Client.encode(oneGraph)).ok().header("Hindsight-Served"));
     }
     whileStoreIsCutOff(
         () ->
