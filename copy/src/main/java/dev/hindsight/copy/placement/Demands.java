@@ -4,10 +4,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.CopyScope;
+import dev.hindsight.core.Sightings;
 import dev.hindsight.query.plan.Outline;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The shapes that a gateway has been asked, and what they need. For any thread. */
 public final class Demands {
@@ -28,38 +30,63 @@ public final class Demands {
           .executor(Runnable::run)
           .build();
 
+  private final Sightings sightings = new Sightings();
+  private final List<CopyScope> oneOffs = new ArrayList<>();
+  private long oneOffCount;
+
+  /** It is kept only from a shape's second sighting, so that most of what is made dies young. */
   public ShapeDemand of(Shape shape, long stores, Catalog catalog) {
     Key key = new Key(shape.id(), stores);
     Entry entry = entries.getIfPresent(key);
-    if (entry == null) {
-      Outline outline = Outline.of(shape);
-      entry = new Entry(new ShapeDemand(outline, stores, catalog), 4 + outline.items());
-      entries.put(key, entry);
+    if (entry != null) {
+      entry.demand.update(catalog);
+      return entry.demand;
     }
-    entry.demand.update(catalog);
-    return entry.demand;
+    Outline outline = Outline.of(shape);
+    boolean recurs = sightings.again(key.hashCode());
+    ShapeDemand demand = new ShapeDemand(outline, stores, catalog, recurs);
+    if (recurs) {
+      entries.put(key, new Entry(demand, 4 + outline.items()));
+    }
+    return demand;
+  }
+
+  /** Counts one query. */
+  public void count(ShapeDemand demand) {
+    if (demand.recurs) {
+      demand.queries.increment();
+    } else {
+      sample(demand.needs());
+    }
+  }
+
+  private void sample(CopyScope needs) {
+    synchronized (oneOffs) {
+      long place = ThreadLocalRandom.current().nextLong(++oneOffCount);
+      if (oneOffs.size() < MOST_ONE_OFFS) {
+        oneOffs.add(needs);
+      } else if (place < MOST_ONE_OFFS) {
+        oneOffs.set((int) place, needs);
+      }
+    }
   }
 
   /** The queries since it was last called. */
   synchronized NeedCounts drain() {
     NeedCounts traffic = new NeedCounts();
-    List<ShapeDemand> oneOffs = new ArrayList<>();
     for (Entry entry : entries.asMap().values()) {
       ShapeDemand demand = entry.demand;
       long total = demand.queries.sum();
-      long fresh = total - demand.reported;
-      demand.reported = total;
-      if (fresh > 0 && total == 1) {
-        oneOffs.add(demand);
-      } else if (fresh > 0) {
-        traffic.add(demand.needs(), (double) fresh, true);
+      if (total > demand.reported) {
+        traffic.add(demand.needs(), (double) (total - demand.reported), true);
       }
+      demand.reported = total;
     }
-    Collections.shuffle(oneOffs);
-    double standsFor = Math.max(1, (double) oneOffs.size() / MOST_ONE_OFFS);
-    oneOffs.stream()
-        .limit(MOST_ONE_OFFS)
-        .forEach(demand -> traffic.add(demand.needs(), standsFor, false));
+    synchronized (oneOffs) {
+      oneOffs.forEach(needs -> traffic.add(needs, (double) oneOffCount / oneOffs.size(), false));
+      oneOffs.clear();
+      oneOffCount = 0;
+    }
     return traffic;
   }
 }

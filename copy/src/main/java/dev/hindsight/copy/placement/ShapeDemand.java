@@ -23,6 +23,7 @@ public final class ShapeDemand {
 
   private record Holding(CopyScope needs, Groups groups, int[] numbers) {}
 
+  final boolean recurs;
   final LongAdder queries = new LongAdder();
 
   /** Of its queries, those that a planner has been told of. */
@@ -34,7 +35,8 @@ public final class ShapeDemand {
   private volatile @Nullable Covered covered;
   private volatile @Nullable Holding holding;
 
-  ShapeDemand(Outline outline, long stores, Catalog catalog) {
+  ShapeDemand(Outline outline, long stores, Catalog catalog, boolean recurs) {
+    this.recurs = recurs;
     this.outline = outline;
     this.stores = stores;
     needs = find(catalog);
@@ -72,10 +74,6 @@ public final class ShapeDemand {
   /** The least that a copy must hold to answer it alone. */
   public CopyScope needs() {
     return needs.scope;
-  }
-
-  public void count() {
-    queries.increment();
   }
 
   public boolean isCoveredBy(Coverage coverage) {

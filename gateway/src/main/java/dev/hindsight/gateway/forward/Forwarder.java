@@ -177,7 +177,7 @@ public final class Forwarder {
       }
       ShapeDemand demand = demands.of(parsed.shape(), stores, known);
       if (kind == Forward.Kind.RUN && !renewed) {
-        demand.count();
+        demands.count(demand);
       }
       Groups groups = membership.groups(known);
       if (demand.isCoveredBy(own)
