@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | Entry | Decided |
 |---|---|
 | [Serving copies](serving-copies.md) | Each gateway holds one merged store, in which a store that falls behind lags alone. |
+| [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
@@ -49,6 +50,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
 | [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |
+| [Long loads](long-loads.md) | While loads come, a new segment rests for a time that goes with its size. |
 | [Prepared loads](prepared-loads.md) | A load's terms are linked before it commits, so applying it stalls nothing. |
 | [Wide loads](wide-loads.md) | A load with very many graphs or predicates declares their names first. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |

@@ -35,6 +35,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A ledger, stores a and b on a node each, and gateways' copies, in the test's process. */
 final class CopyCluster implements AutoCloseable {
@@ -103,6 +105,14 @@ final class CopyCluster implements AutoCloseable {
       return ledger.snapshot().join();
     }
 
+    /** Sends queries until something holds. */
+    void askUntil(BooleanSupplier condition) {
+      while (!condition.getAsBoolean()) {
+        copies.at(snapshot());
+        pause();
+      }
+    }
+
     /** Polls, until the test's own timeout, for a state that covers a predicate in some stores. */
     ServingCopy.State awaitCovered(Term predicate, long stores) {
       while (true) {
@@ -168,10 +178,14 @@ final class CopyCluster implements AutoCloseable {
   }
 
   Holder holder(String name, CopyScope scope) {
+    return holder(name, SETTINGS, () -> scope);
+  }
+
+  Holder holder(String name, CopySettings settings, Supplier<CopyScope> scope) {
     return new Holder(
         name,
-        SETTINGS,
-        (_, _) -> new ScopeAssigner.Assignment(scope, List.of(name), "the test says so"));
+        settings,
+        (_, _) -> new ScopeAssigner.Assignment(scope.get(), List.of(name), "the test says so"));
   }
 
   /** The quads of a predicate that a state shows. */

@@ -11,6 +11,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -200,6 +203,42 @@ class ServingCopiesTest {
     assertEquals(List.of(1), carried);
     assertEquals(0, state.coverage().stores(P) & A);
     assertEquals(held(P, B), CopyCluster.quads(state, P));
+  }
+
+  @Test
+  void aCopyServesUntilItHasASuccessorWhichWaitsForItsMemory() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), draw(LOADED));
+    writer.awaitCovered(P, A | B);
+    writer.askUntil(() -> writer.copies.status().bytes() > 0);
+    CopySettings tight = new CopySettings(writer.copies.status().bytes() * 5 / 4, Set.of());
+    AtomicReference<CopyScope> scope = new AtomicReference<>(CopyScope.whole(A | B));
+    AtomicInteger reviews = new AtomicInteger();
+    CopyCluster.Holder holder =
+        cluster.holder(
+            "holder",
+            tight,
+            () -> {
+              reviews.incrementAndGet();
+              return scope.get();
+            });
+    holder.awaitCovered(P, A | B);
+    holder.askUntil(() -> holder.copies.status().bytes() > 0);
+
+    scope.set(CopyScope.NOTHING);
+    int before = reviews.get();
+    holder.askUntil(() -> reviews.get() > before + 1);
+    ServingCopy.State old = holder.copies.at(holder.snapshot());
+    assertEquals(A | B, old.coverage().stores(P));
+
+    try (ShardView _ = old.open(null)) {
+      scope.set(new CopyScope(0, Map.of(P, A | B)));
+      holder.askUntil(() -> holder.copies.status().bytes() == 0);
+      int retired = reviews.get();
+      holder.askUntil(() -> reviews.get() > retired);
+      assertEquals(1, holder.copies.status().builds());
+    }
+    assertExact(holder.awaitCovered(P, A | B));
   }
 
   private void change(CopyCluster.Holder through) {

@@ -211,31 +211,51 @@ class PreparedLoadsTest {
   @Test
   @Timeout(60)
   void aLargeLoadWaitsForAMergeWhileTablesTakeTooMuchMemory() throws InterruptedException {
-    List<Quad> quads =
-        IntStream.range(0, 200_000).mapToObj(PreparedLoadsTest::withOwnTerm).toList();
-    ShardChange large =
-        ShardChange.NONE.withSegments(List.of(), Quads.build(scratch, 1 << 27, quads).files());
-    ShardChange small = Quads.loading(scratch, Quads.range(0, 5));
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"));
         Arena arena = Arena.ofConfined()) {
       System.setProperty(SegmentMemory.BUDGET_MIB, "64");
       SegmentMemory.allocateTable(65 << 20, arena);
       LargeMerges.TURNS.acquire();
-      Thread loader = Thread.ofPlatform().start(() -> store.prepare(large));
-      try {
-        while (loader.isAlive() && loader.getState() != Thread.State.TIMED_WAITING) {
-          Thread.onSpinWait();
-        }
-        store.prepare(small);
-        assertFalse(store.isPrepared(large));
-      } finally {
-        LargeMerges.TURNS.release();
-      }
-      loader.join();
-      assertTrue(store.isPrepared(large));
+      assertOnlyALargeLoadWaits(store, 1);
     } finally {
       System.clearProperty(SegmentMemory.BUDGET_MIB);
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aLargeLoadWaitsWhileItsShardHasManySegmentsToMerge() throws InterruptedException {
+    List<Path> files = ownTerms(LargeMerges.LEAST_TERMS, 1 << 19).addedSegments();
+    assertTrue(files.size() > Maintenance.MOST_SEGMENTS_UNDER_LOADS);
+    try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
+      int turns = LargeMerges.TURNS.drainPermits();
+      store.apply(1, ShardChange.NONE.withSegments(List.of(), files));
+      store.flush();
+      assertOnlyALargeLoadWaits(store, turns);
+    }
+  }
+
+  private ShardChange ownTerms(int count, long builderBytes) {
+    List<Quad> quads = IntStream.range(0, count).mapToObj(PreparedLoadsTest::withOwnTerm).toList();
+    return ShardChange.NONE.withSegments(
+        List.of(), Quads.build(scratch, builderBytes, quads).files());
+  }
+
+  /** Until some turns, which the caller holds, are given back. */
+  private void assertOnlyALargeLoadWaits(ShardStore store, int turns) throws InterruptedException {
+    ShardChange large = ownTerms(200_000, 1 << 27);
+    Thread loader = Thread.ofPlatform().start(() -> store.prepare(large));
+    try {
+      while (loader.isAlive() && loader.getState() != Thread.State.TIMED_WAITING) {
+        Thread.onSpinWait();
+      }
+      store.prepare(Quads.loading(scratch, Quads.range(0, 5)));
+      assertFalse(store.isPrepared(large));
+    } finally {
+      LargeMerges.TURNS.release(turns);
+    }
+    loader.join();
+    assertTrue(store.isPrepared(large));
   }
 
   private static Quad withOwnTerm(int number) {
