@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 
 /** Brings one node's catalog up to its relays' snapshots. Thread-safe. */
 final class RelayedRounds {
-  /** The round may have to wait out one of the relay's own, whose pace grows with the relays. */
-  private static final long FIRST_HEDGE_NANOS = 15_000_000;
+  /** Beyond twice a round's usual time, which includes the wait for the relay's own round. */
+  private static final long FIRST_HEDGE_NANOS = 4_000_000;
 
   private static final long CALL_TIMEOUT_MILLIS = 4_000;
 

@@ -17,21 +17,33 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves any number of waiting callers with one {@link ReadRound} at a time. A round runs on the
- * side loop, or else on the loop of one of its waiters, and none runs while nobody waits.
- * Thread-safe.
+ * Serves any number of waiting callers with paced rounds. A round begins when it is due, even if
+ * earlier ones are still out, and its result serves their waiters too. It runs on the side loop, or
+ * else on the loop of one of its waiters, and none runs while nobody waits. Thread-safe.
  */
 public final class Snapshots {
+  /** More would only add to the queue of a ledger that is slow. */
+  private static final int MOST_ROUNDS_OUT = 3;
+
+  /** The callers that one round was begun for, by their loop. */
+  private static final class Waiters {
+    final Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> byLoop = new HashMap<>();
+  }
+
   private final MemberCalls members;
   private final CatalogCopy copy;
   private final RelayedRounds rounds;
   private final long readerId;
   private final UsualTime roundTime = new UsualTime(0);
 
-  /** Callers that no round has been begun for yet, by their loop. */
-  private Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> waiting = new HashMap<>();
+  /** Callers that no round has been begun for yet. */
+  private Waiters waiting = new Waiters();
 
-  private boolean running;
+  /** Those of the rounds that are out, the oldest first. */
+  private final List<Waiters> unserved = new ArrayList<>();
+
+  private int roundsOut;
+  private boolean due;
   private volatile long beganNanos = System.nanoTime();
   private volatile long paceNanos;
   private volatile @Nullable Catalog latest;
@@ -50,19 +62,26 @@ public final class Snapshots {
   public CompletableFuture<Catalog> take() {
     CompletableFuture<Catalog> snapshot = new CompletableFuture<>();
     ScheduledExecutorService home = LoopTimers.current();
-    boolean first;
     synchronized (this) {
-      waiting.computeIfAbsent(home, _ -> new ArrayList<>()).add(snapshot);
-      first = !running;
-      running = true;
+      waiting.byLoop.computeIfAbsent(home, _ -> new ArrayList<>()).add(snapshot);
     }
-    if (first) {
-      beginSoon(home);
-    }
+    beginSoon(home);
     return snapshot;
   }
 
-  private void beginSoon(ScheduledExecutorService waiterLoop) {
+  private void beginSoon(ScheduledExecutorService callerLoop) {
+    ScheduledExecutorService waiterLoop;
+    synchronized (this) {
+      // A first catalog is too large to ask for twice.
+      if (due || waiting.byLoop.isEmpty() || roundsOut >= (latest == null ? 1 : MOST_ROUNDS_OUT)) {
+        return;
+      }
+      due = true;
+      waiterLoop =
+          waiting.byLoop.containsKey(callerLoop)
+              ? callerLoop
+              : waiting.byLoop.keySet().iterator().next();
+    }
     ScheduledExecutorService home = requireNonNullElse(members.sideLoop(), waiterLoop);
     long delayNanos = beganNanos + paceNanos - System.nanoTime();
     if (delayNanos > 0) {
@@ -73,12 +92,16 @@ public final class Snapshots {
   }
 
   private void begin(ScheduledExecutorService home) {
-    Map<ScheduledExecutorService, List<CompletableFuture<Catalog>>> served;
+    long began = System.nanoTime();
+    Waiters own;
     synchronized (this) {
-      served = waiting;
-      waiting = new HashMap<>();
+      own = waiting;
+      waiting = new Waiters();
+      unserved.add(own);
+      roundsOut++;
+      beganNanos = began;
+      due = false;
     }
-    beganNanos = System.nanoTime();
     // Asking more nodes helps when one is slow. When all are, it only slows them further.
     long slackNanos = 2 * roundTime.nanos();
     Catalog last = latest;
@@ -87,39 +110,55 @@ public final class Snapshots {
         .run(
             home,
             slackNanos,
-            () ->
-                new ReadRound(members, copy, readerId, returnedBefore, home)
-                    .run(paceNanos + slackNanos))
+            () -> new ReadRound(members, copy, readerId, returnedBefore, home).run(slackNanos))
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
-                roundTime.add(System.nanoTime() - beganNanos);
+                roundTime.add(System.nanoTime() - began);
                 paceNanos = result.paceNanos();
-                latest = result.catalog();
+                succeed(home, own, result.catalog());
+              } else {
+                finish(home, ended(own, false), waiter -> waiter.completeExceptionally(failure));
               }
-              Consumer<CompletableFuture<Catalog>> finish =
-                  failure == null
-                      ? waiter -> waiter.complete(result.catalog())
-                      : waiter -> waiter.completeExceptionally(failure);
-              // Other loops first: this loop's waiters run their queries before the call returns.
-              List<CompletableFuture<Catalog>> own =
-                  requireNonNullElse(served.remove(home), List.of());
-              served.forEach(
-                  (loop, waiters) -> LoopTimers.run(loop, () -> waiters.forEach(finish)));
-              beginNext(home);
-              own.forEach(finish);
             });
   }
 
-  private void beginNext(ScheduledExecutorService last) {
-    ScheduledExecutorService home;
+  private void succeed(ScheduledExecutorService home, Waiters own, Catalog catalog) {
     synchronized (this) {
-      running = !waiting.isEmpty();
-      if (!running) {
-        return;
+      if (latest == null || catalog.version() > latest.version()) {
+        latest = catalog;
       }
-      home = waiting.containsKey(last) ? last : waiting.keySet().iterator().next();
+    }
+    finish(home, ended(own, true), waiter -> waiter.complete(catalog));
+  }
+
+  /** Takes out a round's waiters, unless a later round has served them, and maybe earlier ones. */
+  private synchronized List<Waiters> ended(Waiters own, boolean earlierToo) {
+    roundsOut--;
+    int end = unserved.indexOf(own) + 1;
+    List<Waiters> part = unserved.subList(earlierToo || end == 0 ? 0 : end - 1, end);
+    List<Waiters> ended = List.copyOf(part);
+    part.clear();
+    return ended;
+  }
+
+  private void finish(
+      ScheduledExecutorService home,
+      List<Waiters> ended,
+      Consumer<CompletableFuture<Catalog>> finish) {
+    // Other loops first: this loop's waiters run their queries before the call returns.
+    List<CompletableFuture<Catalog>> here = new ArrayList<>();
+    for (Waiters waiters : ended) {
+      waiters.byLoop.forEach(
+          (loop, some) -> {
+            if (loop == home) {
+              here.addAll(some);
+            } else {
+              LoopTimers.run(loop, () -> some.forEach(finish));
+            }
+          });
     }
     beginSoon(home);
+    here.forEach(finish);
   }
 }

@@ -11,7 +11,7 @@ public final class Pacer {
   /**
    * A round's packets cost a small machine as much as a light query, and a query can spare this.
    */
-  private static final long BUSY_PACE_NANOS = 4_000_000;
+  private static final long BUSY_PACE_NANOS = 6_000_000;
 
   /** The pace rises to that with the first so many readers. */
   private static final long MANY_READERS = 12;

@@ -17,7 +17,7 @@ public record RelayTree(List<String> all) {
 
   /** How many relays a cluster of so many gateways should have. */
   public static int sizeFor(int gateways) {
-    int lower = gateways < 2 * READERS_EACH ? 0 : gateways / READERS_EACH;
+    int lower = gateways < 2 * READERS_EACH ? 0 : Math.max(LEAST_UPPER, gateways / READERS_EACH);
     return lower <= MOST_IN_ONE_TIER ? lower : lower + upperFor(lower);
   }
 

@@ -1,0 +1,92 @@
+package dev.hindsight.ledger.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.protocol.LoopTimers;
+import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rounds against one member, whose replies the test gives by hand. */
+class SnapshotsTest {
+  private final BlockingQueue<CompletableFuture<byte[]>> asked = new LinkedBlockingQueue<>();
+  private final Network network =
+      new Network() {
+        @Override
+        public String self() {
+          return "reader";
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(
+            String node, Service service, byte[] request, long timeoutMillis) {
+          CompletableFuture<byte[]> reply = new CompletableFuture<>();
+          asked.add(reply);
+          return reply;
+        }
+      };
+  private final Snapshots snapshots = started();
+
+  private Snapshots started() {
+    CatalogCopy copy = new CatalogCopy();
+    copy.jumpTo(Catalog.of(Writes.LAYOUT));
+    return new Snapshots(
+        new MemberCalls(network, List.of("member")),
+        copy,
+        new Relays(network, new Scheduler.Loop(LoopTimers.current()), List.of()),
+        1);
+  }
+
+  private static void answer(CompletableFuture<byte[]> request, int version) {
+    News news =
+        new News(
+            version, 0, Collections.nCopies(version, Codec.change(new Change.Setting("k", "v"))));
+    request.complete(news.encode(new Encoder().number(0)).toBytes());
+  }
+
+  @BeforeEach
+  void takeTheFirstSnapshot() throws InterruptedException {
+    CompletableFuture<Catalog> first = snapshots.take();
+    answer(asked.take(), 1);
+    assertEquals(1, first.join().version());
+  }
+
+  @Test
+  void aRoundServesEarlierWaitersToo() throws InterruptedException {
+    CompletableFuture<Catalog> early = snapshots.take();
+    asked.take();
+    CompletableFuture<Catalog> late = snapshots.take();
+
+    answer(asked.take(), 3);
+
+    assertEquals(3, early.join().version());
+    assertEquals(3, late.join().version());
+  }
+
+  @Test
+  void aRoundNeverServesThoseWhoCameAfterItBegan() throws InterruptedException {
+    CompletableFuture<Catalog> early = snapshots.take();
+    CompletableFuture<byte[]> first = asked.take();
+    CompletableFuture<Catalog> late = snapshots.take();
+    CompletableFuture<byte[]> second = asked.take();
+
+    answer(first, 2);
+    assertEquals(2, early.join().version());
+    answer(second, 3);
+
+    assertEquals(3, late.join().version());
+  }
+}
