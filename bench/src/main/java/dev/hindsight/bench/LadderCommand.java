@@ -1,5 +1,7 @@
 package dev.hindsight.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -49,10 +52,9 @@ final class LadderCommand extends DrivingCommand {
 
   @Option(
       names = "--start-at",
-      required = true,
       paramLabel = "EPOCH_SECONDS",
-      description = "When the first step begins.")
-  long startAt;
+      description = "When the first step begins. Default: as soon as this driver is ready.")
+  @Nullable Long startAt;
 
   @Option(
       names = "--out",
@@ -70,11 +72,12 @@ final class LadderCommand extends DrivingCommand {
     List<Driver.Prepared> prepared =
         driver.prepare(
             rates.stream().map(rate -> load(rate, clients, WARMUP_SECONDS, stepSeconds)).toList());
+    long first = requireNonNullElse(startAt, Instant.now().getEpochSecond() + 2);
     List<CompletableFuture<Report>> steps = new ArrayList<>();
     for (Driver.Prepared step : prepared) {
       Instant start =
           Instant.ofEpochSecond(
-              startAt + (long) steps.size() * (WARMUP_SECONDS + stepSeconds + restSeconds));
+              first + (long) steps.size() * (WARMUP_SECONDS + stepSeconds + restSeconds));
       steps.add(
           CompletableFuture.supplyAsync(
               () -> step.run(start, progress()), Thread.ofPlatform().daemon()::start));
