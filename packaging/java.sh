@@ -75,7 +75,9 @@ run_hindsight() {
       collector=-XX:+UseZGC
       if names_a_gateway "$@"; then
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
-        collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=1"
+        collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40 -XX:G1HeapRegionSize=8m"
+        collector+=" -XX:InitialRAMPercentage=25 -XX:MaxHeapFreeRatio=100"
+        collector+=" -XX:-ClassUnloadingWithConcurrentMark"
         tuning=${tuning/Percentage=50/Percentage=30} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
       fi

@@ -3,6 +3,7 @@ package dev.hindsight.learning;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.learning.history.Decision;
@@ -57,8 +58,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private static final double FIRST_ESTIMATE_SHARE = 0.1;
 
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("learning").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(Background.threads("learning"));
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
   private final Cache<String, KnownShape> shapes =

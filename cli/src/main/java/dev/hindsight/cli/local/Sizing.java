@@ -116,7 +116,9 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
             "-XX:MaxGCPauseMillis=10",
             "-XX:MaxTenuringThreshold=1",
             "-XX:+UnlockExperimentalVMOptions",
-            "-XX:G1NewSizePercent=1",
+            "-XX:G1NewSizePercent=40",
+            "-XX:G1HeapRegionSize=8m",
+            "-XX:-ClassUnloadingWithConcurrentMark",
             "-XX:ParallelGCThreads=" + loops(node))
         : List.of("-XX:+UseSerialGC");
   }

@@ -2,6 +2,7 @@ package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
@@ -27,8 +28,7 @@ public final class PlacementLoop implements AutoCloseable {
   private final List<String> gateways;
   private final Placer placer;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("placement").factory());
+      Executors.newSingleThreadScheduledExecutor(Background.threads("placement"));
 
   /** Whether the catalog is known to hold no groups. */
   private boolean withdrawn;

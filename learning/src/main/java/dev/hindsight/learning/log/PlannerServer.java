@@ -1,5 +1,6 @@
 package dev.hindsight.learning.log;
 
+import dev.hindsight.core.Background;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -38,8 +39,7 @@ public final class PlannerServer implements AutoCloseable {
   private static final long REPAIR_RETRY_MILLIS = 2_000;
 
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("planner").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(Background.threads("planner"));
   private final Semaphore room = new Semaphore(MAX_WAITING_REQUESTS);
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final Network network;

@@ -1,0 +1,58 @@
+package dev.hindsight.core;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Threads that no request waits for. On a machine of one or two cores they give way to the others:
+ * at equal priority, a merge of 200 ms would halve an event loop's speed for 400.
+ */
+public final class Background {
+  private static final int FEW_CORES = 2;
+
+  /** With this, Linux gives a thread a sixth of a core that an event loop wants too. */
+  private static final int NICENESS = 7;
+
+  private static final int CALLING_THREAD = 0;
+  private static final int PRIO_PROCESS = 0;
+
+  private Background() {}
+
+  /** Whether any thread gives way here. */
+  public static boolean givesWay() {
+    return System.getProperty("os.name").equals("Linux")
+        && Runtime.getRuntime().availableProcessors() <= FEW_CORES;
+  }
+
+  /** Daemon threads of this name. Threads that they start in turn have their priority. */
+  public static ThreadFactory threads(String name) {
+    return task ->
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .unstarted(
+                () -> {
+                  if (givesWay()) {
+                    lower(CALLING_THREAD);
+                  }
+                  task.run();
+                });
+  }
+
+  /** Lowers a thread, by Linux's number for it, for good: raising it again takes privileges. */
+  public static void lower(int thread) {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+          .invokeWithArguments(PRIO_PROCESS, thread, NICENESS);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}
