@@ -56,17 +56,24 @@ final class DurableState {
       try {
         Stack stack = generation.sealed;
         List<Layer> pending = stack.list().subList(durable, stack.layers.length);
+        boolean firstIsFlushed = false;
         for (int level = durable; level < stack.layers.length; level++) {
           if (stack.layers[level] instanceof Segment segment) {
             segment.retain();
             written.add(segment);
           } else {
             written.addAll(write(new SortedQuads(survivors(stack, level)), List.of()));
+            firstIsFlushed |= level == durable && !written.isEmpty();
           }
         }
         long reached = Math.max(sealedAt, generation.sealedVersion);
         if (reached > version) {
-          append(reached, pending, written);
+          try (Renumbering swap = Renumbering.replacing(timeline, pending, written)) {
+            if (firstIsFlushed) {
+              swap.beginWith(afterFlush(stack.terms, pending.getFirst(), written.getFirst()));
+            }
+            append(reached, written, swap);
+          }
         }
       } catch (NotWritten failure) {
         deleteUnused(written, generation);
@@ -76,6 +83,23 @@ final class DurableState {
         generation.release();
       }
     }
+  }
+
+  /** A delta is small, so finding a term there is much quicker than in the layers below. */
+  private static TermNumbering afterFlush(TermNumbering terms, Layer delta, Segment flushed) {
+    LayerLink link = terms.linkOf(delta);
+    Slice term = new Slice();
+    Slice scratch = new Slice();
+    return terms.succeeded(
+        List.of(delta),
+        flushed,
+        heir -> {
+          for (int ordinal = 1; ordinal <= flushed.termCount(); ordinal++) {
+            flushed.read(ordinal, term);
+            int own = delta.find(term.hash(), term.array(), term.offset(), term.length(), scratch);
+            heir.inherit(ordinal, link.id(own));
+          }
+        });
   }
 
   /** A delta's rows and clears, without those that hide nothing. */
@@ -112,28 +136,37 @@ final class DurableState {
     Generation generation = timeline.hold(Long.MAX_VALUE);
     List<Segment> written = new ArrayList<>();
     try {
-      int from = generation.sealed.list().indexOf(inputs.getFirst());
       // A merge from memory would hide that the disk is failing.
       for (Segment input : inputs) {
         input.verify();
       }
-      try (Tables tables = new Tables()) {
-        written.addAll(
-            write(
-                new Merge(
-                    inputs,
-                    generation.sealed.around(from, from + inputs.size()),
-                    new Extract(_ -> true, subjects, checkCancelled),
-                    tables),
-                inputs));
+      Extract wanted = new Extract(_ -> true, subjects, checkCancelled);
+      try (Renumbering swap = writeMerged(generation.sealed, inputs, wanted, written)) {
+        replace(inputs, written, swap);
       }
-      replace(inputs, written);
     } catch (NotWritten failure) {
       deleteUnused(written, generation);
       throw failure;
     } finally {
       written.forEach(Segment::release);
       generation.release();
+    }
+  }
+
+  /** Adds the merged segment, if it has any content, and gives the change that puts it in place. */
+  private Renumbering writeMerged(
+      Stack stack, List<Segment> inputs, Extract wanted, List<Segment> written) throws IOException {
+    int from = stack.list().indexOf(inputs.getFirst());
+    try (Tables tables = new Tables()) {
+      Merge merge = new Merge(inputs, stack.around(from, from + inputs.size()), wanted, tables);
+      written.addAll(write(merge, inputs));
+      Renumbering swap = Renumbering.replacing(timeline, inputs, written);
+      if (!written.isEmpty()) {
+        swap.beginWith(
+            stack.terms.succeeded(
+                inputs, written.getFirst(), heir -> merge.forEachTerm(stack.terms, heir)));
+      }
+      return swap;
     }
   }
 
@@ -157,28 +190,24 @@ final class DurableState {
     return List.of(Segment.open(file, false, residence));
   }
 
-  private synchronized void append(long reached, List<Layer> pending, List<Segment> written)
+  private synchronized void append(long reached, List<Segment> written, Renumbering swap)
       throws IOException {
-    publish(
-        reached,
-        Stream.concat(segments.stream(), written.stream()).toList(),
-        Renumbering.replacing(timeline, pending, written));
+    publish(reached, Stream.concat(segments.stream(), written.stream()).toList(), swap);
   }
 
-  private void replace(List<Segment> inputs, List<Segment> written) throws IOException {
+  private void replace(List<Segment> inputs, List<Segment> written, Renumbering swap)
+      throws IOException {
     synchronized (timeline.renumbering) {
-      try (Renumbering swap = Renumbering.replacing(timeline, inputs, written)) {
-        // Before this lock is taken, or flushes would wait for the loads above to be linked again.
-        swap.draft();
-        synchronized (this) {
-          List<Segment> next = new ArrayList<>(segments);
-          int from = next.indexOf(inputs.getFirst());
-          next.subList(from, from + inputs.size()).clear();
-          next.addAll(from, written);
-          publish(version, next, swap);
-          for (Segment input : inputs) {
-            Files.delete(input.path);
-          }
+      // Before this lock is taken, or flushes would wait for the loads above to be linked again.
+      swap.draft();
+      synchronized (this) {
+        List<Segment> next = new ArrayList<>(segments);
+        int from = next.indexOf(inputs.getFirst());
+        next.subList(from, from + inputs.size()).clear();
+        next.addAll(from, written);
+        publish(version, next, swap);
+        for (Segment input : inputs) {
+          Files.delete(input.path);
         }
       }
     }

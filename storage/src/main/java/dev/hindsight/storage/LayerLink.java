@@ -68,6 +68,37 @@ final class LayerLink {
     }
   }
 
+  /** Gives the id that each term of a new segment has in some numbering of its sources. */
+  interface Sources {
+    void forEachTerm(Heir heir);
+  }
+
+  /** Hears of a term at least once. */
+  interface Heir {
+    void inherit(int ordinal, int formerId);
+  }
+
+  /**
+   * Links a segment that was written from other layers, without reading a term.
+   *
+   * @param base how many ids the layers below it have, which are the first of the sources'
+   *     numbering
+   */
+  static LayerLink inherited(int base, Segment segment, Sources sources) {
+    LayerLink link = new LayerLink(base, segment.termCount());
+    try {
+      if (base != 0) {
+        sources.forEachTerm(
+            (ordinal, id) -> link.ids.set(ordinal, id <= base ? id : Math.addExact(base, ordinal)));
+        link.beginIndex(segment);
+      }
+      return link;
+    } catch (RuntimeException | Error failure) {
+      link.release();
+      throw failure;
+    }
+  }
+
   /**
    * Links segments that follow some layer, by merging dictionaries. One by one, each term would be
    * looked up in all earlier ones.

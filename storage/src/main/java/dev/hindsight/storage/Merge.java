@@ -136,6 +136,19 @@ final class Merge implements SegmentWriter.Content {
     }
   }
 
+  /** Passes on each term that is kept, with its id in a numbering that has the inputs. */
+  void forEachTerm(TermNumbering numbering, LayerLink.Heir heir) {
+    for (MergeInput input : inputs) {
+      LayerLink link = numbering.linkOf(input.segment);
+      for (int own = 1; own <= input.segment.termCount(); own++) {
+        int term = input.united.get(own);
+        if (term != 0 && (usedTerms[term >>> 6] & 1L << term) != 0) {
+          heir.inherit(ordinal(term), link.id(own));
+        }
+      }
+    }
+  }
+
   private void step(int count) {
     steps -= count;
     if (steps < 0) {

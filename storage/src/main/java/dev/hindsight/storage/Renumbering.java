@@ -64,6 +64,12 @@ final class Renumbering implements AutoCloseable {
     return next;
   }
 
+  /** Takes over a numbering that the new one begins with, unless another change comes first. */
+  void beginWith(TermNumbering start) {
+    close();
+    draft = start;
+  }
+
   /** Does the linking that is needed as things stand, so that publishing has little left. */
   void draft() {
     Generation current = timeline.hold(Long.MAX_VALUE);

@@ -52,6 +52,18 @@ final class TermNumbering {
     }
   }
 
+  /**
+   * The layers before the first of some sources, and then a segment that was written from those.
+   * The caller must release it.
+   */
+  TermNumbering succeeded(List<? extends Layer> sources, Segment segment, LayerLink.Sources ids) {
+    TermNumbering below = resized(sources.stream().mapToInt(list()::indexOf).min().orElseThrow());
+    LayerLink link = LayerLink.inherited(below.idCount(), segment, ids);
+    below.retain();
+    segment.retain();
+    return below.plus(segment, link);
+  }
+
   /** Links the first of some further layers, or the first few. */
   private List<LayerLink> linkSome(List<Layer> rest) {
     List<Segment> run =
