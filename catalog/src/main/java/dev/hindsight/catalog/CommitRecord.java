@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param graphs the graphs that it changes or assigns, with their homes
  * @param wholeStores the mask of stores in which anything at all may have been deleted. Insertions
  *     need an {@link Effect}, unless the record is {@linkplain #isVague vague}
- * @param carried a small write's data, on its way to serving copies; empty if it does not travel.
- *     Nothing durable depends on it, and {@link #encode} leaves it out
+ * @param carried a small write's data, on its way to serving copies, and to replicas if it was not
+ *     staged; empty if it does not travel. {@link #encode} leaves it out
  */
 public record CommitRecord(
     WriteId id,

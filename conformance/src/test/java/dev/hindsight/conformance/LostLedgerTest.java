@@ -3,11 +3,14 @@ package dev.hindsight.conformance;
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class LostLedgerTest {
@@ -39,6 +42,30 @@ class LostLedgerTest {
       cluster.command("ledger-rebuild");
       cluster.command("up");
       assertEquals("?o\n\"one\"\n\"two\"\n", succeeds("query", url, values));
+    }
+  }
+
+  @Test
+  void aRebuildEndsTheTokensOfASurvivingLogWithoutTlsToo() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.up(
+            "--nodes=1", "--gateways=1", "--replicas=1", "--ledgers=1", "--planners=1")) {
+      String url = "--url=" + cluster.gateway();
+      Path ledger = cluster.local().process("node-1").folder().resolve("ledger");
+      Path old = ledger.resolveSibling("old-ledger");
+      succeeds("token", "create", "ann", "--read=*", url);
+      assertTrue(succeeds("token", "list", url).contains("ann"));
+      TestFolders.copy(ledger, old);
+      succeeds("update", url, "INSERT DATA { <urn:s> <urn:p> 'one' }");
+      cluster.command("down");
+      Folders.delete(ledger);
+      Files.move(old, ledger);
+      cluster.command("start", "node-1");
+
+      cluster.command("ledger-rebuild");
+
+      cluster.command("up");
+      assertFalse(succeeds("token", "list", url).contains("ann"));
     }
   }
 }

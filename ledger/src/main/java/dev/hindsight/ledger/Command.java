@@ -116,6 +116,12 @@ public sealed interface Command {
       List<UsedKey> keys)
       implements Command {}
 
+  /**
+   * A slice of an encoded {@link Restore}, which may be too long for one command. They are sent in
+   * order, and only the last has an effect.
+   */
+  record RestorePart(long nonce, int index, boolean last, byte[] bytes) implements Command {}
+
   /** An idempotency key as in {@link Commit}, and the version that its write got. */
   record UsedKey(String key, long version) {
     public void encode(Encoder out) {

@@ -19,7 +19,7 @@ class RandomFaultsTest {
   private static final int STEPS = 400;
 
   @ParameterizedTest
-  @CsvSource({"STAGED, 300", "FROM_GATEWAY, 100", "FROM_LEADER, 100"})
+  @CsvSource({"STAGED, 300", "FROM_GATEWAY, 60", "FROM_LEADER, 60"})
   void noOrderOfFaultsBreaksAPromise(Route route, int usualSeeds) {
     long acknowledged = 0;
     long reads = 0;

@@ -17,11 +17,11 @@ import dev.hindsight.node.config.Secrets;
 import dev.hindsight.replica.LedgerRebuild;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -135,15 +135,12 @@ final class LedgerCommands {
       without.forEach(config::node);
       AdminClient operator = changer.operator();
       String token = GatewaySettings.newToken();
-      List<Change.Setting> tokens =
-          config.tls()
-              ? Stream.concat(
-                      Tokens.startingOver(
-                          new Secrets(changer.cluster().folder()).rootToken(), token)
-                          .stream(),
-                      Stream.of(config.settings().policy().asSetting()))
-                  .toList()
-              : List.of(config.settings().policy().asSetting());
+      List<Change.Setting> settings = new ArrayList<>();
+      settings.add(config.settings().policy().asSetting());
+      if (config.tls()) {
+        settings.addAll(
+            Tokens.startingOver(new Secrets(changer.cluster().folder()).rootToken(), token));
+      }
       awaitMembers(changer);
       long inDoubt =
           LedgerRebuild.run(
@@ -151,7 +148,7 @@ final class LedgerCommands {
               config.namesWith(Role.LEDGER),
               operator.lastKnownLayout(Map.of()),
               new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
-              tokens);
+              settings);
       System.out.println(
           "The ledger has been rebuilt, with every acknowledged write."
               + (inDoubt == 0

@@ -34,10 +34,11 @@ import java.util.stream.Collectors;
 public final class LedgerAdmin {
 
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
+  private static final long RESTORE_TIMEOUT_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
   private static final int POLLS = 600;
 
-  /** They travel in one command. */
+  /** They travel in one message. */
   private static final int MOST_KEYS = 50_000;
 
   /**
@@ -82,7 +83,7 @@ public final class LedgerAdmin {
    * @param layout the newest that any replica knows
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
    *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
-   * @param settings if there are any, they take the place of all that survive
+   * @param settings they take the place of all that survive; none, as in an override, keeps those
    */
   public void rebuild(
       Layout layout,
@@ -111,7 +112,7 @@ public final class LedgerAdmin {
                     .list(goneStores, Encoder::string),
                 restore)
             .toBytes();
-    present.forEach(member -> Fiber.await(members.call(member, request, CALL_TIMEOUT_MILLIS)));
+    present.forEach(member -> Fiber.await(members.call(member, request, RESTORE_TIMEOUT_MILLIS)));
     List<MemberStatus> now = List.of();
     for (int poll = 0;
         poll < POLLS

@@ -19,6 +19,7 @@ import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Receipt;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
+import dev.hindsight.ledger.state.RestoreParts;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -71,7 +72,7 @@ final class Member implements AutoCloseable {
   private final MemberCalls members;
   private final MemberFolder folder;
   private final Layout firstLayout;
-  private final Command.@Nullable Restore restore;
+  private final List<Command.RestorePart> restore;
   private final StartGate gate;
   private final RaftServer server;
   private final RaftServer.Division raft;
@@ -105,7 +106,7 @@ final class Member implements AutoCloseable {
     this.members = members;
     this.folder = folder;
     damaged = folder.isDamaged();
-    restore = waiver == null ? null : waiver.restore;
+    restore = waiver == null ? List.of() : RestoreParts.of(waiver.restore);
     this.firstLayout = firstLayout;
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
     rollCall = new RollCall(witnesses, waiver == null ? Set.of() : waiver.stores);
@@ -204,7 +205,7 @@ final class Member implements AutoCloseable {
   private static boolean isBarrier(List<Command> commands) {
     return commands.size() == 1
         && (commands.getFirst() instanceof Command.Open
-            || commands.getFirst() instanceof Command.Restore);
+            || commands.getFirst() instanceof Command.RestorePart);
   }
 
   private HindsightException notReady(String why) {
@@ -291,9 +292,11 @@ final class Member implements AutoCloseable {
       gate.hear(status(), members.statuses(members.others(), true, PROBE_TIMEOUT_MILLIS), true);
     }
     if (gate.takesAppends() && (barrier == null || barrier.isCompletedExceptionally())) {
-      CompletableFuture<Receipt> opened = deliver(new Command.Open(firstLayout));
-      Command.Restore then = restore;
-      barrier = then == null ? opened : opened.thenCompose(_ -> deliver(then));
+      CompletableFuture<Receipt> sent = deliver(new Command.Open(firstLayout));
+      for (Command part : restore) {
+        sent = sent.thenCompose(_ -> deliver(part));
+      }
+      barrier = sent;
     }
   }
 

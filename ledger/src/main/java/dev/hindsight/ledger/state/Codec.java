@@ -53,6 +53,8 @@ public final class Codec {
                 out.number(tail.shard()).number(tail.base()).list(tail.links(), Codec::link));
         contents.encode(out);
       }
+      case Command.RestorePart(long nonce, int index, boolean last, byte[] bytes) ->
+          out.number(12).fixed(nonce).number(index).bool(last).bytes(bytes);
       case Command.Recall(String key) -> out.number(8).string(key);
     }
     return out;
@@ -72,6 +74,7 @@ public final class Codec {
       case 9 -> commit(new byte[0], in);
       case 10 -> restore(List.of(), settings(in), in);
       case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
+      case 12 -> new Command.RestorePart(in.fixed(), in.natural(), in.bool(), in.bytes());
       case 20 -> commit(in.bytes(), in);
 
       default -> throw Decoder.malformed("unknown ledger command");

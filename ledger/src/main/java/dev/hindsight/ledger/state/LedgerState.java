@@ -50,6 +50,7 @@ public final class LedgerState {
   private SettledWrites settled = new SettledWrites();
   private RecentWrites recent = new RecentWrites();
   private UnstagedWrites unstaged = new UnstagedWrites();
+  private RestoreParts restoreParts = new RestoreParts();
   private long lastIncarnation;
   private long lastRestoreNonce;
 
@@ -100,6 +101,7 @@ public final class LedgerState {
       case Command.Incarnate incarnate -> incarnate(incarnate);
       case Command.Applied(Command.Holder replica, long version) -> applied(replica, version);
       case Command.Restore restore -> restore(restore);
+      case Command.RestorePart part -> restore(part);
       case Command.Tick _ -> {
         settled.tick(catalog.version());
         yield DONE;
@@ -328,6 +330,16 @@ public final class LedgerState {
     return DONE;
   }
 
+  private Outcome restore(Command.RestorePart part) {
+    if (part.nonce() == lastRestoreNonce) {
+      return DONE;
+    }
+    if (!restoreParts.add(part)) {
+      return invalid("another rebuild is under way");
+    }
+    return part.last() ? restore(restoreParts.whole()) : DONE;
+  }
+
   private Outcome restore(Command.Restore restore) {
     if (restore.nonce() == lastRestoreNonce) {
       return DONE;
@@ -362,6 +374,7 @@ public final class LedgerState {
     // Incarnations rise far more slowly than versions skip, even if every member was lost.
     lastIncarnation = Math.max(lastIncarnation + RESTORE_GAP, catalog.version());
     lastRestoreNonce = restore.nonce();
+    restoreParts.clear();
     restore.keys().forEach(used -> settled.used(used.key(), used.version()));
     settled.raiseFloor(catalog.version());
     recent.changeEverything(catalog.version());
@@ -419,6 +432,7 @@ public final class LedgerState {
       }
     }
     unstaged.encode(out.number(histories.size()));
+    restoreParts.encode(out);
   }
 
   public static LedgerState decode(Decoder in) {
@@ -436,6 +450,7 @@ public final class LedgerState {
         state.histories.get(shard).ahead().add(in.string());
       } else {
         state.unstaged = UnstagedWrites.decode(in);
+        state.restoreParts = in.hasMore() ? RestoreParts.decode(in) : state.restoreParts;
       }
     }
     return state;

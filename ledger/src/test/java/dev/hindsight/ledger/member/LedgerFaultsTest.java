@@ -9,9 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
@@ -20,6 +24,7 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayTree;
@@ -36,6 +41,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -283,6 +289,27 @@ class LedgerFaultsTest {
     rebuild(0);
     assertTrue(Fiber.await(ledger.client.snapshot()).version() > seen);
     assertTrue(Fiber.await(relayed.snapshot()).version() > seen);
+  }
+
+  @Test
+  void aRebuildRestoresMoreNamesThanOneCommandHolds() throws IOException {
+    ledger = new TestLedger(root, 1);
+    CommitRecordBuilder contents = CommitRecord.builder();
+    List<Term> predicates =
+        IntStream.rangeClosed(0, Limits.MAX_COMMAND_BYTES >> 20)
+            .mapToObj(number -> Writes.iri(number + "x".repeat(1 << 20)))
+            .toList();
+    Namespaces used = Namespaces.of(Writes.iri("s").namespace());
+    predicates.forEach(predicate -> contents.load(0, predicate, used, used, Counts.NONE));
+
+    ledger.admin.rebuild(
+        Writes.LAYOUT,
+        List.of(new LedgerAdmin.ReplicaReport(0, 500, List.of(), Set.of(), List.of())),
+        contents,
+        List.of(),
+        Set.of());
+
+    assertTrue(ledger.read().summary().predicates().containsAll(predicates));
   }
 
   private void rebuild(int shard) {
