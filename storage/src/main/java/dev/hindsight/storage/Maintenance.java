@@ -53,6 +53,8 @@ final class Maintenance {
   private final List<List<Segment>> merges = new ArrayList<>();
   private volatile @Nullable HindsightException stopped;
   private long mergesRestUntilNanos = System.nanoTime();
+  private long filledNanos = System.nanoTime();
+  private long fillingNanos = Long.MAX_VALUE;
   private int running;
   private boolean flushWanted;
   private boolean flushing;
@@ -171,6 +173,13 @@ final class Maintenance {
     return flushing;
   }
 
+  /** Hears that small writes have filled a delta. */
+  synchronized void filled() {
+    long nowNanos = System.nanoTime();
+    fillingNanos = nowNanos - filledNanos;
+    filledNanos = nowNanos;
+  }
+
   /** Hears that a bulk load was applied. */
   synchronized void loaded() {
     long last = ++loads;
@@ -218,7 +227,10 @@ final class Maintenance {
       // A second one would only wait, in a place that small merges need.
       candidates = LargeMerges.smallEnd(candidates);
     }
-    int ratio = settling && merges.isEmpty() ? MergePolicy.SETTLING_RATIO : MergePolicy.RATIO;
+    int ratio =
+        settling && merges.isEmpty()
+            ? MergePolicy.SETTLING_RATIO
+            : MergePolicy.ratioFor(Math.max(fillingNanos, System.nanoTime() - filledNanos));
     settling &= !merges.isEmpty();
     int first = MergePolicy.start(MergePolicy.candidates(candidates, loading), ratio);
     List<Segment> inputs = candidates.subList(first, candidates.size());

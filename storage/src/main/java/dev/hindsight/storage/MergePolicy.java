@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses what to merge. A segment is rewritten only once the newer ones, and its own cleared rows,
@@ -11,6 +12,7 @@ import java.util.List;
  *
  * <p>In a long run of loads that would rewrite each row a dozen times. So while loads come, a new
  * segment rests for a time that goes with its size, unless the newer ones come to three times that.
+ * Small writes that fill a delta every few seconds get a {@linkplain #ratioFor lower ratio}.
  */
 final class MergePolicy {
   /** A smaller segment counts as this big, because each one costs every reader something. */
@@ -18,6 +20,9 @@ final class MergePolicy {
 
   /** Rows are read far more often than written, and each large layer costs a probe cache misses. */
   static final int RATIO = 8;
+
+  /** A lower one saves little more, and leaves readers another layer. */
+  private static final int LEAST_RATIO = 2;
 
   /** For the one merge that follows a run of loads, which leaves readers a single large layer. */
   static final int SETTLING_RATIO = 128;
@@ -39,6 +44,14 @@ final class MergePolicy {
   record Candidate(long rows, long hidden, long ageNanos) {}
 
   private MergePolicy() {}
+
+  /**
+   * The ratio when small writes fill a delta in this time. A row is rewritten about as often as the
+   * ratio says, so merges take much the same share of a core at any pace.
+   */
+  static int ratioFor(long fillingNanos) {
+    return Math.clamp(TimeUnit.NANOSECONDS.toSeconds(fillingNanos), LEAST_RATIO, RATIO);
+  }
 
   /** Where a merge that runs to the end of the list should start, or the list's size for none. */
   static int start(List<Candidate> segments, int ratio) {

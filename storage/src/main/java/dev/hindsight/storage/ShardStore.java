@@ -153,6 +153,9 @@ public final class ShardStore implements AutoCloseable {
     maintenance.run(
         () -> {
           if (timeline.apply(version, change, loads.take(change))) {
+            if (!change.hasSegments()) {
+              maintenance.filled();
+            }
             maintenance.flushSoon();
           }
           if (change.hasSegments()) {

@@ -16,15 +16,19 @@ class MergePolicyTest {
   private record Outcome(double rewrites, int mostSegments) {}
 
   private static Outcome load(long secondsBetween) {
+    return add(LOAD_ROWS, secondsBetween, MergePolicy.RATIO);
+  }
+
+  private static Outcome add(long rowsEach, long secondsBetween, int ratio) {
     List<Candidate> segments = new ArrayList<>();
     long written = 0;
     int most = 0;
     for (int load = 0; load < LOADS; load++) {
       long passed = TimeUnit.SECONDS.toNanos(secondsBetween);
       segments.replaceAll(each -> new Candidate(each.rows(), 0, each.ageNanos() + passed));
-      segments.add(new Candidate(LOAD_ROWS, 0, 0));
+      segments.add(new Candidate(rowsEach, 0, 0));
       List<Candidate> inputs =
-          segments.subList(MergePolicy.start(segments, MergePolicy.RATIO), segments.size());
+          segments.subList(MergePolicy.start(segments, ratio), segments.size());
       if (!inputs.isEmpty()) {
         long rows = inputs.stream().mapToLong(Candidate::rows).sum();
         inputs.clear();
@@ -33,7 +37,7 @@ class MergePolicyTest {
       }
       most = Math.max(most, segments.size());
     }
-    return new Outcome((double) written / (LOADS * LOAD_ROWS), most);
+    return new Outcome((double) written / (LOADS * rowsEach), most);
   }
 
   @Test
@@ -48,6 +52,17 @@ class MergePolicyTest {
   @Test
   void loadsThatComeSeldomLeaveReadersFewSegments() {
     assertEquals(3, load(3600).mostSegments);
+  }
+
+  @Test
+  void aQuickStreamOfSmallWritesTradesAFewSegmentsForFewerRewrites() {
+    long rows = ReadableVersions.MAX_DELTA_ENTRIES;
+    Outcome slow = add(rows, 3600, MergePolicy.ratioFor(TimeUnit.SECONDS.toNanos(10)));
+    Outcome quick = add(rows, 3600, MergePolicy.ratioFor(TimeUnit.SECONDS.toNanos(1)));
+
+    assertEquals(3, slow.mostSegments);
+    assertTrue(slow.rewrites > 9, slow::toString);
+    assertTrue(quick.rewrites < 6 && quick.mostSegments <= 4, quick::toString);
   }
 
   @Test
