@@ -217,3 +217,17 @@ The disputes that were read are of these kinds. In each, Hindsight follows the s
 | `?s ?p ?o . ?p :q* ?x`, with the predicate in no other place | No row: the path ranges over subjects and objects. | They start it from the predicate. |
 | `?x ^(:p/:q) ?y` | The same rows as `?y :p/:q ?x`. | Jena loses some. |
 | An OPTIONAL in a nested group inside EXISTS | Outer values are substituted everywhere. | The nested group does not see them. |
+
+## How the conformance tests judge
+
+- A query test's default graph is spread over all stores, with overlap, and named with
+  `default-graph-uri`. An update test's default graph is the default store's own graph.
+- A computed number is compared by datatype and value, because the suites spell one value in several ways.
+- Local endpoints stand in for those that the `SERVICE` tests name. The entailment tests are not among the 1,055.
+
+Each seed makes a world of about 40 quads in overlapping graphs, and 100 or more queries. They use every pattern, path and modifier but `SERVICE`, and each runs
+under two random plans. `-DfirstWorld=N` sets the first seed, and 10,000 worlds take about 90 minutes of CPU time.
+
+1. Every answer must equal that of a plain nested-loop evaluator. It shares the translation and the functions with the engine, so it judges plans and operators.
+2. On worlds of only IRIs and integers, RDF4J is asked too, which judges the translation and the functions.
+3. Where RDF4J differs, Jena is asked. The test fails if both differ in more than one case in a thousand.

@@ -173,3 +173,15 @@ Each warms the cluster up for `--warmup` (60 s), checks every answer, and prints
 | `heavy --rate R` | Three times, adds twenty clients who send a cross join, a wide star and a sort of everything, with `timeout=30`. Then abandons, cancels and times out such queries. | The light queries' p99 less than doubles, and the nodes are idle within 3 s. |
 
 `failover` needs Linux, and leaves `--status` out of date.
+
+## How the driver checks answers
+
+The generator computes each answer from its own model, which a test compares with RDF4J. The driver sends from a sample of 200,000 recurring queries (`--draws`),
+and compares a 64-bit fingerprint of every response, which covers the order of rows where there is an `ORDER BY`.
+
+Writes run at 5% of the query rate (`--writes`), on the predicates that the queries read. They add new entities, and repeat existing edges in other stores, so no expected answer changes.
+A quarter of them delete an earlier insert. One in five is followed at once by a query that must see it, and after the run every acknowledged write is checked.
+
+Queries weigh the same at every size from a million edges. Shapes follow a Zipf law with exponent 1, and constants one with 0.8, hubs
+included. 3% of queries have a shape that never recurs. A constant that gives over 5,000 rows, or takes the model over 120,000 steps, is not sent.
+`failover` leaves `status.json` out of date. If `staleness` is interrupted, write its file with `generate --bulk` and post it to `/load?store=site12&delete=true`.

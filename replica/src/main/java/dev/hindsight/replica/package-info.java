@@ -9,6 +9,41 @@
  * <p>Invariants: commits apply in the ledger's order, with no gap. A replica acknowledges and
  * answers only after it has caught up to the start of its incarnation, but hands what it has to
  * peers at all times. A staged batch is dropped only when it has been applied or can never commit.
+ *
+ * <h2>What a replica does when</h2>
+ *
+ * <ul>
+ *   <li>It restarts, or was paused: It replays its log, then fetches the rest from a peer's.
+ *   <li>It is behind its peers' 16 MiB of log, or its folder is empty: It copies a peer's data
+ *       files, and goes on from there.
+ *   <li>A file is damaged or cut short: It stops answering and repairs itself from a peer. Files
+ *       are checked at every start, and in turn while it runs.
+ *   <li>Its disk is full: It refuses writes and goes on answering, until 16 MiB of its peers'
+ *       commits wait for the disk.
+ *   <li>Its shard is split: Each half serves at once, more slowly until it has rewritten the
+ *       parent's files.
+ *   <li>It is dropped from a shard: It deletes the shard's folder, unless that has commits which
+ *       the ledger lacks.
+ *   <li>It has commits that the ledger lacks: It stays out of service until the ledger is rebuilt.
+ * </ul>
+ *
+ * <p>A query that needs a commit which the replica lacks waits up to 7 s while it is fetched.
+ *
+ * <h2>A shard's folder</h2>
+ *
+ * <ul>
+ *   <li>{@code data-N/}: The stored data. The highest number counts.
+ *   <li>{@code log/NUMBER.log}: Staged batches and recent commits, as records of a length, a
+ *       CRC-32C and a payload.
+ *   <li>{@code kept/FROM-TO/}: Links to the data as it was before a bulk write. {@code readings/}
+ *       has those that a rollback is reading.
+ *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
+ *   <li>{@code incoming/}: Files that are being copied from a peer.
+ *   <li>{@code ../layout}: The newest layout that the node has been given, for a rebuild.
+ * </ul>
+ *
+ * <p>{@code RandomFaultsTest} runs the real writer, replica and ledger over simulated disks and
+ * messages; {@code -Dseeds=10000} makes it longer.
  */
 @NullMarked
 package dev.hindsight.replica;

@@ -4,6 +4,13 @@
  *
  * <p>A small write runs on the event loop that started it. Segments are built on the writer's own
  * threads. A write is reported as not applied only when no copy of it can still commit.
+ *
+ * <h2>Loads</h2>
+ *
+ * <p>A write of over 10,000 quads or 2 MiB of terms travels as segment files, like a bulk load.
+ * Voters prepare these before the commit, for up to half an hour, so no query waits while a load is
+ * applied. Replicas may restart during a load. If its gateway dies, they delete its files after two
+ * minutes.
  */
 @NullMarked
 package dev.hindsight.writer;

@@ -12,6 +12,16 @@
  * or run the query itself.
  *
  * <p>Each event loop keeps its own view of the holders, and takes no lock.
+ *
+ * <h2>If the holder</h2>
+ *
+ * <ul>
+ *   <li>Is silent for 100 ms, even to a ping, or has no copy yet: Tries up to two others, and then
+ *       the stores.
+ *   <li>Is overloaded: Tries the others. Up to 5% of forwarded queries may then go to the stores;
+ *       further ones get a 429.
+ *   <li>Finds over 4 MiB of terms: Runs the query itself, so that the answer can stream.
+ * </ul>
  */
 @NullMarked
 package dev.hindsight.gateway.forward;
