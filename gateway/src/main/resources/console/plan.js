@@ -25,12 +25,17 @@ function gauge(kind, rows, most, text) {
   return html("div", { class: "gauge", title: `${kind} rows` }, fill, text(rows));
 }
 
+/** A store gives no times for the steps that it runs together, so the first has them all. */
+const time = ({ actualMillis, actualRowsIn }) =>
+  html("div", { class: "time" }, actualMillis != null ? millis(actualMillis) : actualRowsIn > 0 && "with the above");
+
 /** Puts the query's own words for ?v0 and $1. IRIs, which may hold such text, are passed over. */
 const inOwnWords = (step, names) => step.replace(/<[^<>\s]*>|\?v\d+|\$\d+/g, (word) => names[word] ?? word);
 
 export function plan(steps, sources = [], names = {}, covered = []) {
   if (steps.length === 0) return note("This plan has no steps.");
   const most = Math.max(10, ...steps.flatMap((step) => [step.estimatedRows ?? 0, step.actualRows ?? 0]));
+  const timed = steps.some((step) => step.actualMillis != null);
   const drawStep = (step) => {
     const source = sources.find(({ item }) => item === step.item);
     return html(
@@ -53,6 +58,7 @@ export function plan(steps, sources = [], names = {}, covered = []) {
           gauge("estimated", step.estimatedRows, most, roughly),
           gauge("actual", step.actualRows, most, count),
         ),
+        timed && time(step),
       ),
       step.inner.map(drawBlock),
     );

@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
@@ -169,13 +170,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     PreparedPlan plan = selection.plan();
     PlanSource source = selection.source();
     Trial.Run actual = null;
+    StepClock clock = new StepClock(System::nanoTime);
     if (analyze) {
       long start = System.nanoTime();
       Execution execution = new Execution(engine, selector, recorder.get(), cell, selection, query);
-      RunStats stats =
-          plain
-              ? runBaseline(query, selection, ResultSink.DISCARD)
-              : execution.run(ResultSink.DISCARD);
+      ResultSink sink = new ResultSink.Discard(clock);
+      RunStats stats = plain ? runBaseline(query, selection, sink) : execution.run(sink);
       actual = new Trial.Run(stats, System.nanoTime() - start);
       plan = execution.plan();
       source = execution.source();
@@ -185,6 +185,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     PreparedPlan costed =
         cell.prepare(selector.plan(cell, () -> cell.cost(query.catalog(), estimates, choices)));
     Map<String, Object> report = Reports.explanation(cell, selection, costed, source, actual);
+    Reports.addTimes(report, clock);
     if (query.stores() != Query.ALL_STORES) {
       Reports.hideEstimates(report);
     }

@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.Runs;
+import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
@@ -88,6 +89,16 @@ final class Reports {
               storeNames(selection.catalog(), actual.stats().stores())));
     }
     return report;
+  }
+
+  @SuppressWarnings("unchecked") // They are what steps() made.
+  static void addTimes(Map<String, Object> explanation, StepClock clock) {
+    for (var step : (List<Map<String, Object>>) requireNonNull(explanation.get("steps"))) {
+      Long nanos = clock.nanos((Integer) requireNonNull(step.get("item")));
+      if (nanos != null) {
+        step.put("actualMillis", rounded(nanos / 1e6));
+      }
+    }
   }
 
   /**

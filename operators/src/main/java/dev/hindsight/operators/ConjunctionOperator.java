@@ -67,7 +67,7 @@ final class ConjunctionOperator implements Operator {
         restartsLeft = 0;
         return sink.accept(rows);
       }
-      return new Visit(leg, rows, 0).complete();
+      return new Visit(leg, rows, 0).timed();
     }
 
     /** One batch at one member. */
@@ -85,7 +85,14 @@ final class ConjunctionOperator implements Operator {
         allowance = Math.max(leastAllowance, allowed(leg, rows.size()));
       }
 
-      boolean complete() {
+      boolean timed() {
+        int outer = run.enter(leg.counter());
+        boolean wanted = complete();
+        run.leave(outer);
+        return wanted;
+      }
+
+      private boolean complete() {
         run.count(leg.counter(), rows.size(), 0);
         Operator operator = members.operators[leg.member()];
         if (!(operator instanceof MatchOperator pattern)) {
@@ -103,7 +110,7 @@ final class ConjunctionOperator implements Operator {
         Batch rest =
             done == 0 ? rows : rows.select(IntStream.range(done, rows.size()).toArray(), left);
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
-        return new Visit(detour, rest, 2 * allowance + 1).complete();
+        return new Visit(detour, rest, 2 * allowance + 1).timed();
       }
 
       @Override

@@ -25,6 +25,8 @@ public abstract class Run implements Scope {
 
   private static final int CHUNKS_PER_SPILL = 8;
 
+  private static final int UNTIMED = Integer.MIN_VALUE;
+
   /** Just under a power of two, since a chunk's array doubles as it grows. */
   private static final long MAX_CHUNK_BYTES = 30 << 20;
 
@@ -36,6 +38,7 @@ public abstract class Run implements Scope {
   private final List<IdHolder> holders = new ArrayList<>(0);
   private Term[] parameters;
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
+  private @Nullable StepClock clock;
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
@@ -203,6 +206,22 @@ public abstract class Run implements Scope {
     if (item >= 0) {
       rowsIn[item] += in;
       rowsOut[item] += out;
+    }
+  }
+
+  protected final void timeStepsOn(@Nullable StepClock stepClock) {
+    clock = stepClock;
+  }
+
+  /** Begins a step's time, if that is wanted. The result is for {@link #leave}. */
+  public final int enter(int item) {
+    return clock == null || item < 0 ? UNTIMED : clock.turnTo(item);
+  }
+
+  /** Gives the time back to the step that had it before {@link #enter}. */
+  public final void leave(int outer) {
+    if (clock != null && outer != UNTIMED) {
+      clock.turnTo(outer);
     }
   }
 

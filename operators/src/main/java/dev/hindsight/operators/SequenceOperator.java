@@ -44,15 +44,22 @@ final class SequenceOperator implements Operator {
     Plan.Stage stage = stages[at];
     prefetchFollowers(at, run, input);
     run.count(stage.item(), input.size(), 0);
-    return operators[at].run(
-        run,
-        input,
-        output -> {
-          run.count(stage.item(), 0, output.size());
-          run.passed(output.size());
-          return runFrom(
-              at + 1, run, stage.dead().length == 0 ? output : output.without(stage.dead()), sink);
-        });
+    int outer = run.enter(stage.item());
+    boolean wanted =
+        operators[at].run(
+            run,
+            input,
+            output -> {
+              run.count(stage.item(), 0, output.size());
+              run.passed(output.size());
+              return runFrom(
+                  at + 1,
+                  run,
+                  stage.dead().length == 0 ? output : output.without(stage.dead()),
+                  sink);
+            });
+    run.leave(outer);
+    return wanted;
   }
 
   private void prefetchFollowers(int at, Run run, Batch input) {

@@ -73,7 +73,7 @@ abstract class OnSmallShard {
     int spills;
 
     TestRun(int batchRows, long spillBytes) {
-      super(view, new Term[0], Dataset.EVERYTHING, null, 0, 0, batchRows, 1 << 30);
+      super(view, new Term[0], Dataset.EVERYTHING, null, 0, 2, batchRows, 1 << 30);
       this.spillBytes = spillBytes;
     }
 

@@ -1,20 +1,29 @@
 package dev.hindsight.query;
 
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.StepClock;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a query's solutions. Its methods may wait through {@link Fiber}, and may throw to stop. */
 public interface ResultSink {
   /** Drops everything, for trials. */
-  ResultSink DISCARD =
-      new ResultSink() {
-        @Override
-        public void rows(int[][] columns, int count, Terms terms) {}
+  ResultSink DISCARD = new Discard(null);
 
-        @Override
-        public boolean reset() {
-          return true;
-        }
-      };
+  /** Drops every row. */
+  record Discard(@Nullable StepClock clock) implements ResultSink {
+    @Override
+    public void rows(int[][] columns, int count, Terms terms) {}
+
+    @Override
+    public boolean reset() {
+      return true;
+    }
+  }
+
+  /** Where to note the time of each step, if that is wanted. */
+  default @Nullable StepClock clock() {
+    return null;
+  }
 
   /** Names the plan, before its first rows. */
   default void plan(String id, PlanSource source) {}

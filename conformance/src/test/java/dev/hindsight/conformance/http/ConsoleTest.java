@@ -144,6 +144,8 @@ class ConsoleTest extends OnSmallCluster {
     assertEquals(List.of("b"), browser.texts(".plan li li .store"));
     assertEquals("40", browser.texts("[title='actual rows']").getFirst());
     assertEquals(3, browser.texts("[title='estimated rows']").size());
+    assertEquals(3, browser.texts(".plan .time").size());
+    browser.texts(".plan .time").forEach(time -> assertTrue(time.matches("[\\d.]+ m?s"), time));
     browser.screenshot("plan");
     submit("Explain", "ASK { ?drug <urn:q> 'one' }", "?drug :q \"one\"");
     submit("Analyze", "DESCRIBE <urn:s1>", "Rows: 2.");

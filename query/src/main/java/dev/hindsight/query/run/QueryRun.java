@@ -107,6 +107,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     this.sink = sink;
     this.disturbed = disturbed;
     limitMicros = budget.micros;
+    timeStepsOn(sink.clock());
   }
 
   RunStats execute(PreparedPlan.Compiled plan, int[] outputs, ListWatch itsWatch) {

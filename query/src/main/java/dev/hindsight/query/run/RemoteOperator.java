@@ -70,7 +70,10 @@ final class RemoteOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    return join((QueryRun) run, input, -1L, true, sink);
+    int outer = run.enter(dispatch.firstItem());
+    boolean wanted = join((QueryRun) run, input, -1L, true, sink);
+    run.leave(outer);
+    return wanted;
   }
 
   boolean hasAsked(Run run) {
