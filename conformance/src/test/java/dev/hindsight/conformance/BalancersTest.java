@@ -1,9 +1,12 @@
 package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.succeeds;
+import static java.net.http.HttpClient.Version.HTTP_1_1;
+import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.HindsightException;
@@ -12,66 +15,114 @@ import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The release's configurations under load, in the real programs. It takes minutes, so it runs only
- * with {@code -Dbalancers=true}.
- */
-@EnabledIfSystemProperty(named = "balancers", matches = "true")
+/** The release's configurations under load, in the real programs, both in front of one cluster. */
 class BalancersTest {
   private static final int CLIENTS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final String BAD_GATEWAY = ".*status 502";
 
-  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  /**
+   * After a connection's first HTTP/1.1 request, HAProxy passes a closed connection on as such, and
+   * sends no status: {@code abort_keep_alive} in its {@code http_ana.c}.
+   */
+  private static final String BAD_GATEWAY_OR_CLOSED = ".*(status 502|received no bytes)";
+
+  private final List<Clients> groups = new ArrayList<>();
+  private final List<Process> balancers = new ArrayList<>();
   private final AtomicLong names = new AtomicLong();
-  private final AtomicLong rounds = new AtomicLong();
   private volatile boolean stopped;
 
   @TempDir Path folder;
 
+  /** Clients of one balancer, and what each must be told when its gateway dies. */
+  private record Clients(
+      String name,
+      GatewayClient client,
+      HttpClient.Version version,
+      String told,
+      Queue<String> failures,
+      AtomicLong rounds) {
+    JsonNode post(String kind, String text) throws IOException {
+      return client.json(
+          client
+              .request("/sparql")
+              .version(version)
+              .header("Content-Type", "application/sparql-" + kind)
+              .POST(HttpRequest.BodyPublishers.ofString(text)));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    stopped = true;
+    groups.forEach(group -> group.client.close());
+    balancers.forEach(Process::destroyForcibly);
+  }
+
   /** Writes a triple and reads it back, with no retry. */
-  private void keepAsking(GatewayClient client) {
+  private void keepAsking(Clients group) {
     while (!stopped) {
       String triple = "<urn:s%d> <urn:p> 1".formatted(names.incrementAndGet());
       try {
-        client.json(post(client, "update", "INSERT DATA { " + triple + " }"));
-        if (!client
-            .json(post(client, "query", "ASK { " + triple + " }"))
-            .get("boolean")
-            .asBoolean()) {
-          failures.add("lost " + triple);
+        group.post("update", "INSERT DATA { " + triple + " }");
+        if (!group.post("query", "ASK { " + triple + " }").get("boolean").asBoolean()) {
+          group.failures.add("lost " + triple);
         }
-        rounds.incrementAndGet();
+        group.rounds.incrementAndGet();
       } catch (IOException | HindsightException failure) {
-        failures.add(failure.getMessage());
+        group.failures.add(failure.getMessage());
       }
     }
   }
 
-  private static HttpRequest.Builder post(GatewayClient client, String kind, String text) {
-    return client
-        .request("/sparql")
-        .header("Content-Type", "application/sparql-" + kind)
-        .POST(HttpRequest.BodyPublishers.ofString(text));
+  private void startClients(
+      String name, int port, Secrets secrets, HttpClient.Version version, String told)
+      throws IOException {
+    String url = "https://localhost:" + port;
+    Object[] probe = {
+      "query",
+      "--url=" + url,
+      "--authority=" + secrets.authority(),
+      "--token-file=" + secrets.adminToken(),
+      "ASK {}"
+    };
+    assertTrue(Polling.await(PATIENCE, () -> Shell.run(probe).status() == 0));
+    Clients group =
+        new Clients(
+            name + " " + version,
+            new GatewayClient(url, secrets.rootToken(), secrets.authority()),
+            version,
+            told,
+            new ConcurrentLinkedQueue<>(),
+            new AtomicLong());
+    groups.add(group);
+    for (int client = 0; client < CLIENTS; client++) {
+      Thread.ofPlatform().daemon().start(() -> keepAsking(group));
+    }
   }
 
   private void awaitTraffic() {
-    long before = rounds.get();
-    assertTrue(Polling.await(PATIENCE, () -> rounds.get() > before + 1000), failures::toString);
+    long[] before = groups.stream().mapToLong(group -> group.rounds.get()).toArray();
+    for (int at = 0; at < before.length; at++) {
+      Clients group = groups.get(at);
+      long enough = before[at] + 1000;
+      assertTrue(Polling.await(PATIENCE, () -> group.rounds.get() > enough), group::toString);
+    }
   }
 
   private Process startBalancer(String program, int port, ClusterConfig config, Secrets secrets)
@@ -79,7 +130,7 @@ class BalancersTest {
     Secrets named = secrets.issuedTo(config.namesWith(Role.GATEWAY).getFirst());
     Path both =
         Files.writeString(
-            folder.resolve("both.pem"),
+            folder.resolve(program + ".pem"),
             Files.readString(named.certificate()) + Files.readString(named.key()));
     boolean nginx = program.equals("nginx");
     String text =
@@ -91,7 +142,7 @@ class BalancersTest {
             .replace("db2:7070", config.gateways().getLast().getAuthority());
     String file =
         Files.writeString(
-                folder.resolve("balancer.conf"),
+                folder.resolve(program + ".conf"),
                 nginx
                     ? "daemon off; master_process off; pid pid; events {} http { access_log off; %s }"
                         .formatted(text)
@@ -102,7 +153,7 @@ class BalancersTest {
                 ? List.of("nginx", "-p", folder.toString(), "-e", "stderr", "-c", file)
                 : List.of("haproxy", "-f", file))
         .redirectErrorStream(true)
-        .redirectOutput(folder.resolve("balancer.log").toFile())
+        .redirectOutput(folder.resolve(program + ".log").toFile())
         .start();
   }
 
@@ -117,9 +168,10 @@ class BalancersTest {
     restart.join();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"haproxy", "nginx"})
-  void aRollingRestartFailsNoRequestAndAKillOnlyThoseInFlight(String program) throws IOException {
+  @Test
+  void aRollingRestartFailsNoRequestAndAKillOnlyThoseInFlight() throws IOException {
+    Programs.require("haproxy");
+    Programs.require("nginx");
     int port = TestCluster.freePorts();
     Path out = folder.resolve("out");
     Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(3));
@@ -136,42 +188,30 @@ class BalancersTest {
         "--trust-proxy=127.0.0.1");
     ClusterConfig config = LocalCluster.open(out).config();
     Secrets secrets = new Secrets(out);
-    try (Machines machines = new Machines(folder, out);
-        GatewayClient client =
-            new GatewayClient(
-                "https://localhost:" + port, secrets.rootToken(), secrets.authority())) {
+    try (Machines machines = new Machines(folder, out)) {
       for (var node : config.nodes()) {
         machines.startOnItsOwnFiles(node.name());
       }
       machines.awaitReady();
-      Process balancer = startBalancer(program, port, config, secrets);
-      try {
-        Object[] probe = {
-          "query",
-          "--url=https://localhost:" + port,
-          "--authority=" + secrets.authority(),
-          "--token-file=" + secrets.adminToken(),
-          "ASK {}"
-        };
-        assertTrue(Polling.await(PATIENCE, () -> Shell.run(probe).status() == 0));
-        Stream.generate(() -> Thread.ofPlatform().daemon().unstarted(() -> keepAsking(client)))
-            .limit(CLIENTS)
-            .forEach(Thread::start);
-        awaitTraffic();
-        restartAll(out, config, machines);
-        awaitTraffic();
-        assertEquals(List.of(), List.copyOf(failures));
+      int nginx = port + 8;
+      balancers.add(startBalancer("haproxy", port, config, secrets));
+      balancers.add(startBalancer("nginx", nginx, config, secrets));
+      startClients("nginx", nginx, secrets, HTTP_1_1, BAD_GATEWAY);
+      startClients("haproxy", port, secrets, HTTP_2, BAD_GATEWAY);
+      startClients("haproxy", port, secrets, HTTP_1_1, BAD_GATEWAY_OR_CLOSED);
+      awaitTraffic();
+      restartAll(out, config, machines);
+      awaitTraffic();
+      groups.forEach(group -> assertEquals(List.of(), List.copyOf(group.failures), group.name));
 
-        machines.process(config.namesWith(Role.GATEWAY).getFirst()).destroyForcibly();
-        awaitTraffic();
-        System.out.printf("%s: %d rounds; the kill failed %s%n", program, rounds.get(), failures);
-        assertTrue(failures.size() <= CLIENTS, failures::toString);
-        // On a connection that has been used before, HAProxy closes it too, and sends no status.
-        String told = program.equals("nginx") ? ".*status 502" : ".*(status 502|received no bytes)";
-        assertTrue(failures.stream().allMatch(each -> each.matches(told)), failures::toString);
-      } finally {
-        stopped = true;
-        balancer.destroyForcibly();
+      machines.process(config.namesWith(Role.GATEWAY).getFirst()).destroyForcibly();
+      awaitTraffic();
+      for (Clients group : groups) {
+        String outcome =
+            "%s: %s rounds; the kill failed %s".formatted(group.name, group.rounds, group.failures);
+        System.out.println(outcome);
+        assertTrue(group.failures.size() <= CLIENTS, outcome);
+        assertTrue(group.failures.stream().allMatch(each -> each.matches(group.told)), outcome);
       }
     }
   }

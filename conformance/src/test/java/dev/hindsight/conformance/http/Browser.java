@@ -1,9 +1,9 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
+import dev.hindsight.conformance.Programs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -23,7 +22,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** Headless Chromium, which can resolve no name. Without one on the PATH, a test is skipped. */
+/** Headless Chromium, which can resolve no name. */
 final class Browser implements AutoCloseable {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -32,9 +31,8 @@ final class Browser implements AutoCloseable {
   private final Path downloads;
 
   Browser(Path folder) throws IOException {
-    File chromium = onPath("chromium", "chromium-browser", "google-chrome");
-    File chromedriver = onPath("chromedriver");
-    assumeTrue(chromium != null && chromedriver != null, "needs chromium and chromedriver");
+    File chromium = Programs.require("chromium", "chromium-browser", "google-chrome");
+    File chromedriver = Programs.require("chromedriver");
     downloads = Files.createDirectory(folder.resolve("downloads"));
     ChromeOptions options = new ChromeOptions().setBinary(chromium);
     options.addArguments(
@@ -59,14 +57,6 @@ final class Browser implements AutoCloseable {
     service = new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build();
     service.start();
     driver = new RemoteWebDriver(service.getUrl(), options, false);
-  }
-
-  private static File onPath(String... names) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .flatMap(folder -> Stream.of(names).map(name -> new File(folder, name)))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElse(null);
   }
 
   void open(String url) {

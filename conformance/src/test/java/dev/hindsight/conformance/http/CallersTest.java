@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import dev.hindsight.conformance.Programs;
 import dev.hindsight.conformance.TestCluster;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Sign-on, the lives of tokens, a changing policy, and what the audit log says of them. */
 class CallersTest extends OnSmallCluster {
@@ -133,15 +133,15 @@ class CallersTest extends OnSmallCluster {
 
   /** After {@code npm install oidc-provider} in a folder, run with {@code -Dprovider=FOLDER}. */
   @Test
-  @EnabledIfSystemProperty(named = "provider", matches = ".+")
   void aRealProvidersTokensPass() throws Exception {
+    String node = Programs.require("node").getPath();
+    String packages = Programs.requirePackage("oidc-provider").getPath();
     int port = TestCluster.freePorts();
     Client provider = new Client("http://127.0.0.1:" + port, List.of());
     signOnWith(provider.url(), "groups", GROUPS);
     for (int key = 0; key < 2; key++) {
       Process process =
-          new ProcessBuilder(
-                  "node", "src/test/provider.mjs", System.getProperty("provider"), "" + port)
+          new ProcessBuilder(node, "src/test/provider.mjs", packages, "" + port)
               .redirectErrorStream(true)
               .start();
       try {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.conformance.Programs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -45,6 +46,20 @@ class OperationsTest extends OnSmallCluster {
       named.removeAll(served);
       assertEquals(Set.of(), named, file);
     }
+  }
+
+  @Test
+  void alertsFireInPrometheus() throws Exception {
+    Process promtool =
+        new ProcessBuilder(
+                Programs.require("promtool").getPath(),
+                "test",
+                "rules",
+                "../packaging/monitoring/alerts-test.yml")
+            .redirectErrorStream(true)
+            .start();
+    String said = promtool.inputReader().readAllAsString();
+    assertEquals(0, promtool.waitFor(), said);
   }
 
   @Test
