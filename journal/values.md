@@ -40,3 +40,34 @@ on each query's own constants. A pattern of plain words is not compiled for it.
   and it is how people provoke an error on purpose. Only ill-formed dates, failed casts and non-strings in string functions are refused now.
 - `MIN` and `SUM` over an unbound value looked like faults of this kind. Both peers give unbound too, so they stay.
 - A few W3C syntax tests call made-up functions. They parse, but over HTTP they now get a 400 that names the function. The rule was judged worth that.
+
+## The W3C syntax tests
+
+Eight positive syntax tests call made-up functions. We looked for a behaviour that gives them a 200 and still never gives an empty answer for an unknown function. There is none, since four are `SELECT * { FILTER(q:name()) }`.
+
+| Option | Why not |
+|---|---|
+| Refuse only when a row reaches the call | Those four have a row. And whether a typo is found would depend on the data. |
+| Spare the `example.org` namespaces | It is the suite's answer written into the server. |
+| Another status, such as 422 | It passes only a runner that takes anything but 400, and 400 is what our clients are told bad input gets. |
+| **400 with `UNSUPPORTED`, never `QUERY_SYNTAX`** | Chosen. `W3cTest` lists the eight, and each must be refused by name and then run with a real function in that place. |
+
+## A second search for siblings
+
+About 280 further model-written expressions went through Jena 6.2, Oxigraph and a node, with 55 odd writes and 50 heavy requests beside four light clients. Only `ADJUST` had a useful answer in both peers and none here.
+The rest of what was found was silent loss and stalls:
+
+| Request | Did | Now |
+|---|---|---|
+| `DELETE /data` with a body, `default=false` or another store | Dropped the graph | Refused |
+| `BIND(?o + " mg" AS ?new)` in a `DELETE ... INSERT` | Lost the old values | Refused there only, since queries provoke errors that way |
+| `REGEX("a", "((((){1000}){1000}){1000}){1000}")` | Held its event loop until it was killed, 8 minutes later | Stops at its deadline |
+| 1 MB of prefix, used 20,000 times | `OutOfMemoryError` | 413 |
+| A date of 3 million digits; a list of 3 million members | Held a parser thread, so other long texts timed out | No value is worked out; refused |
+| `IRI()` of a million `../` | Held its loop | Refused |
+| A JSON-LD property with 60,000 values | Ran past its deadline, in the library's search for repeats | Read 128 values at a time |
+
+Our wrong guess was that watching `charAt` bounds a regular expression. Java repeats an empty group without reading a character. With transparent bounds a look-ahead asks for the text's length,
+so an empty one now stands before each `)` and `|` and after each large count. `indexOf`, `toUpperCase` and `Normalizer` are quadratic on some strings too, and got linear forms or a limit.
+
+A variable that is misspelt in an `INSERT` template still loses the old value, as in both peers. Clients leave template variables unbound on purpose, so it is not refused.

@@ -11,6 +11,7 @@ public enum SizeLimit {
   VARIABLES(8192, "variables, with blank nodes and the middles of paths"),
   JOINED(4096, "patterns and filters in one group, or too many large groups"),
   STEPS(65_536, "patterns, filters, branches or sort keys"),
+  RELATIVE_IRI(16_384, "characters in a relative IRI and its base"),
   /** What a replica makes room for. */
   SENT_CONSTANTS(1 << 20, "constants outside long VALUES");
 

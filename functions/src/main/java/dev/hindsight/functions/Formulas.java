@@ -8,7 +8,6 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Formula.Condition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,8 +97,8 @@ final class Formulas {
       case "struuid" -> _ -> Term.string(java.util.UUID.randomUUID().toString());
       case "strlen" -> unary(in, Strings::length);
       case "substr" -> variadic(in, (_, values) -> Strings.substring(values));
-      case "ucase" -> unary(in, term -> Strings.map(term, text -> text.toUpperCase(Locale.ROOT)));
-      case "lcase" -> unary(in, term -> Strings.map(term, text -> text.toLowerCase(Locale.ROOT)));
+      case "ucase" -> unary(in, term -> Strings.map(term, LongStrings::upperCase));
+      case "lcase" -> unary(in, term -> Strings.map(term, LongStrings::lowerCase));
       case "strstarts" -> relation(in, Strings::startsWith);
       case "strends" -> relation(in, Strings::endsWith);
       case "contains" -> WordSearch.orElse(relation(in, Strings::contains), false, arguments);

@@ -3,11 +3,13 @@ package dev.hindsight.functions;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
       Set.of("=", "!=", "<", "<=", ">", ">=", "+", "-", "*", "/");
   private static final Set<String> ON_STRINGS =
       Set.of("contains", "strstarts", "strends", "strbefore", "strafter", "concat", "langmatches");
+  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/");
+  private static final Set<String> ON_SECOND_ARGUMENT = Set.of("substr", "strlang", "strdt");
+  private static final Pattern NEAR_XSD =
+      Pattern.compile("(?i)https?://www\\.w3\\.org/2001/XMLSchema[#/]?\\w+");
   private static final int MAX_QUOTED = 200;
 
   /**
@@ -39,7 +45,10 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
     boolean mixed = arguments.contains(null) && arguments.stream().anyMatch(it -> it != null);
     return function.contains(":")
         || isRegex()
-        || (mixed && (ON_VALUES.contains(function) || ON_STRINGS.contains(function)));
+        || (mixed
+            && (ON_VALUES.contains(function)
+                || ON_STRINGS.contains(function)
+                || ON_SECOND_ARGUMENT.contains(function)));
   }
 
   /** The same call with other constants. */
@@ -60,11 +69,52 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
     } else {
       for (int i = 0; i < arguments.size(); i++) {
         Term constant = constant(i);
-        if (constant != null) {
+        if (constant != null && !ON_SECOND_ARGUMENT.contains(function)) {
           checkOperand(constant);
+        } else if (constant != null && i > 0) {
+          checkLaterArgument(constant);
         }
       }
     }
+  }
+
+  /**
+   * Refuses arithmetic on what is neither a number nor a time. Queries provoke errors that way, but
+   * an update that deletes old values would get no new ones.
+   */
+  public void checkArithmetic() {
+    for (int i = 0; ARITHMETIC.contains(function) && i < arguments.size(); i++) {
+      Term constant = constant(i);
+      if (constant != null
+          && Numeric.of(constant) == null
+          && Moment.of(constant) == null
+          && Span.of(constant) == null) {
+        throw refusal(constant, "is no number, date or duration; to join strings, use CONCAT()");
+      }
+    }
+  }
+
+  private void checkLaterArgument(Term constant) {
+    if (function.equals("substr") && Numeric.of(constant) == null) {
+      throw refusal(constant, "is not a number, which SUBSTR needs");
+    } else if (function.equals("strlang")
+        && TermFunctions.tagged(Strings.EMPTY, constant) == null) {
+      throw refusal(constant, "is not a language tag, such as \"en-US\"");
+    } else if (function.equals("strdt") && TermFunctions.typed(Strings.EMPTY, constant) == null) {
+      throw refusal(constant, "is not the IRI of a datatype");
+    }
+  }
+
+  /** Whether it is put in order or computed with, and its type is a slip for one of XSD's. */
+  private boolean hasMisspeltType(Term constant) {
+    String type = constant.datatype();
+    if (constant.kind() != TermKind.TYPED
+        || type == null
+        || function.equals("=")
+        || function.equals("!=")) {
+      return false;
+    }
+    return !Casts.isTarget(type) && NEAR_XSD.matcher(type).matches();
   }
 
   private boolean isRegex() {
@@ -93,6 +143,8 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
         ? Moment.of(constant) == null
         : Span.Type.named(constant.datatype()) != null && Span.of(constant) == null) {
       throw refusal(constant, "is not a well-formed value of its type");
+    } else if (hasMisspeltType(constant)) {
+      throw refusal(constant, "has a type with no order or arithmetic; check its spelling");
     }
   }
 

@@ -38,7 +38,7 @@ final class Regex {
     if (regex.pattern == null || !Strings.isString(values[0])) {
       return null;
     }
-    return Term.bool(find(regex.pattern.matcher(new WatchedText(values[0].text(), row.scope()))));
+    return Term.bool(find(watched(regex.pattern, values[0].text(), row)));
   }
 
   static @Nullable Term replace(Row row, Term[] values) {
@@ -53,7 +53,7 @@ final class Regex {
     } else if (!isReplacement(replacement)) {
       return null;
     }
-    Matcher matcher = regex.pattern.matcher(new WatchedText(text, row.scope()));
+    Matcher matcher = watched(regex.pattern, text, row);
     StringBuilder result = new StringBuilder();
     int copied = 0;
     for (boolean first = true; find(matcher); first = false) {
@@ -114,6 +114,11 @@ final class Regex {
     return number == null || number > matcher.groupCount() ? null : matcher.group(number);
   }
 
+  /** With transparent bounds, a look-ahead asks for the text's length. */
+  private static Matcher watched(Pattern pattern, String text, Row row) {
+    return pattern.matcher(new WatchedText(text, row.scope())).useTransparentBounds(true);
+  }
+
   private static boolean find(Matcher matcher) {
     try {
       return matcher.find();
@@ -127,6 +132,9 @@ final class Regex {
   private static final class WatchedText implements CharSequence {
     private static final int READS_PER_CHECKPOINT = 1 << 14;
 
+    /** Many repeats of nothing may lie between two. */
+    private static final int READS_PER_LENGTH = 256;
+
     private final String text;
     private final Scope scope;
     private int reads;
@@ -138,14 +146,21 @@ final class Regex {
 
     @Override
     public char charAt(int index) {
-      if (++reads % READS_PER_CHECKPOINT == 0) {
+      spend(1);
+      return text.charAt(index);
+    }
+
+    private void spend(int more) {
+      reads += more;
+      if (reads >= READS_PER_CHECKPOINT) {
+        reads = 0;
         scope.checkpoint();
       }
-      return text.charAt(index);
     }
 
     @Override
     public int length() {
+      spend(READS_PER_LENGTH);
       return text.length();
     }
 

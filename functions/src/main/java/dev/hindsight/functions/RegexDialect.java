@@ -17,7 +17,18 @@ final class RegexDialect {
   private static final Pattern INLINE_FLAGS =
       Pattern.compile("\\(\\?([a-zA-Z]*+)(?:-([a-zA-Z]*+))?([:)])");
   private static final Pattern POSIX_CLASS = Pattern.compile("\\[:(\\^?)([a-z]++):]");
+  private static final Pattern LARGE_COUNT = Pattern.compile("\\{(\\d{3,}+)(?:,\\d*+)?}[?+]?");
   private static final int MAX_CLASS_DEPTH = 64;
+  private static final int MAX_COUNT_DIGITS = 5;
+
+  /** Java prepares the search for a leading word in a time that grows with its length squared. */
+  private static final int LONG_PATTERN = 1024;
+
+  /**
+   * Matches everywhere, and asks the text for its length. A match can only be stopped from within
+   * the text's methods, and repeats or choices of nothing would never call one.
+   */
+  private static final String CHECKPOINT = "(?=)";
 
   private final String source;
   private final StringBuilder java = new StringBuilder();
@@ -44,9 +55,9 @@ final class RegexDialect {
     }
     int options =
         Pattern.UNICODE_CHARACTER_CLASS | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
-    return flags.contains("q")
-        ? Pattern.compile(source, options | Pattern.LITERAL)
-        : Pattern.compile(new RegexDialect(source, flags).rewrite(), options);
+    String java =
+        flags.contains("q") ? Pattern.quote(source) : new RegexDialect(source, flags).rewrite();
+    return Pattern.compile(source.length() > LONG_PATTERN ? CHECKPOINT + java : java, options);
   }
 
   private String rewrite() {
@@ -58,8 +69,10 @@ final class RegexDialect {
         case '(' -> openGroup();
         case ')' -> {
           flags = outerFlags.isEmpty() ? flags : outerFlags.pop();
-          java.append(next);
+          java.append(CHECKPOINT).append(next);
         }
+        case '|' -> java.append(CHECKPOINT).append(next);
+        case '{' -> count();
         case '.' -> java.append(flags.contains("s") ? "(?s:.)" : "[^\\n\\r]");
         case '^' -> java.append(flags.contains("m") ? "(?<![^\\n])" : "^");
         case '$' -> java.append(flags.contains("m") ? "(?![^\\n])" : "\\z");
@@ -75,6 +88,19 @@ final class RegexDialect {
       }
     }
     return java.toString();
+  }
+
+  private void count() {
+    Matcher count = LARGE_COUNT.matcher(source).region(at - 1, source.length());
+    if (!count.lookingAt() || source.startsWith("\\x", at - 3)) {
+      java.append('{');
+      return;
+    }
+    if (count.group(1).length() > MAX_COUNT_DIGITS) {
+      throw new PatternSyntaxException("it asks for 100,000 repeats or more", source, at);
+    }
+    java.append(count.group()).append(CHECKPOINT);
+    at = count.end();
   }
 
   private void openGroup() {

@@ -96,7 +96,9 @@ final class Strings {
   }
 
   static @Nullable Boolean contains(Term text, Term part) {
-    return compatible(text, part) ? Boolean.valueOf(text.text().contains(part.text())) : null;
+    return compatible(text, part)
+        ? Boolean.valueOf(LongStrings.indexOf(text.text(), part.text()) >= 0)
+        : null;
   }
 
   /** STRBEFORE or STRAFTER. */
@@ -106,7 +108,7 @@ final class Strings {
     }
     String text = term.text();
     String part = partTerm.text();
-    int at = text.indexOf(part);
+    int at = LongStrings.indexOf(text, part);
     if (at < 0) {
       return EMPTY;
     }

@@ -2,9 +2,9 @@ package dev.hindsight.functions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
-import java.util.Locale;
 import java.util.UUID;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
@@ -24,7 +24,7 @@ final class TermFunctions {
   static Term tagCase(Term term) {
     for (byte next : term.bytes()) {
       if (next >= 'A' && next <= 'Z' && term.kind() == TermKind.STRING) {
-        return Term.string(term.text().toLowerCase(Locale.ROOT));
+        return Term.string(LongStrings.lowerCase(term.text()));
       }
     }
     return term;
@@ -59,6 +59,7 @@ final class TermFunctions {
       if (iri.hasScheme()) {
         return Term.iri(values[0].text());
       }
+      SizeLimit.RELATIVE_IRI.check(values[0].bytes().length);
       return values.length == 1
           ? null
           : Term.iri(RFC3986.create(values[1].text()).resolve(iri).str());

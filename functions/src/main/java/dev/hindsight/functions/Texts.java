@@ -46,7 +46,7 @@ final class Texts {
     String name = values.length > 1 ? values[1].text().trim().toUpperCase(Locale.ROOT) : "NFC";
     for (Normalizer.Form form : Normalizer.Form.values()) {
       if (form.name().equals(name)) {
-        return Strings.map(values[0], text -> Normalizer.normalize(text, form));
+        return Strings.map(values[0], text -> LongStrings.normalize(text, form));
       }
     }
     return name.isEmpty() ? Strings.map(values[0], text -> text) : null;

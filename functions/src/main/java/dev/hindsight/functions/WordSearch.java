@@ -10,7 +10,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +78,7 @@ final class WordSearch implements Formula.Condition {
     Term flags =
         constants.size() > 1 ? requireNonNull(constants.getLast().term(row)) : Strings.EMPTY;
     boolean anyCase = flags.equals(Term.string("i"));
-    byte[] bytes = (anyCase ? part.text().toLowerCase(Locale.ROOT) : part.text()).getBytes(UTF_8);
+    byte[] bytes = (anyCase ? LongStrings.lowerCase(part.text()) : part.text()).getBytes(UTF_8);
     boolean plain =
         part.kind() == TermKind.STRING
             && bytes.length > 0

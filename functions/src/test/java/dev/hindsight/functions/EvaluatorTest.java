@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class EvaluatorTest {
   private final TestScope scope = new TestScope();
@@ -191,10 +192,21 @@ class EvaluatorTest {
     scope.assertIs(expected, evaluate(function, arguments));
   }
 
-  @Test
-  void aBacktrackingPatternStopsWithItsRun() {
+  static Stream<String> endlessPatterns() {
+    return Stream.of(
+        "(.*a){30}b",
+        // These read no character while they run.
+        "((((){99}){99}){99}){99}",
+        "(?=(?=(?=(?=|x){99}|x){99}|x){99}|x){99}",
+        "(|)".repeat(60) + "(?!)",
+        "^{99999}".repeat(1000));
+  }
+
+  @ParameterizedTest
+  @MethodSource("endlessPatterns")
+  void aBacktrackingPatternStopsWithItsRun(String pattern) {
     scope.checkpointsLeft = 10;
-    String arguments = "'" + "a".repeat(60) + "' ; '(.*a){30}b'";
+    String arguments = "'" + "a".repeat(60) + "' ; '" + pattern + "'";
     HindsightException stop =
         assertThrows(HindsightException.class, () -> evaluate("regex", arguments));
     assertEquals(ErrorCode.DEADLINE, stop.code());

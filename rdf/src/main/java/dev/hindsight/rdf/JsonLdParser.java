@@ -43,6 +43,10 @@ final class JsonLdParser implements RdfQuadConsumer {
     void accept(Term subject, Term predicate, Term object, @Nullable Term graph);
   }
 
+  private static final Set<JsonParser.Event> STRUCTURE =
+      Set.of(
+          JsonParser.Event.START_OBJECT, JsonParser.Event.START_ARRAY, JsonParser.Event.END_ARRAY);
+
   private final Document document;
   private final Statements statements;
   private final JsonLdOptions options;
@@ -84,17 +88,25 @@ final class JsonLdParser implements RdfQuadConsumer {
   }
 
   private void parse(JsonStructure piece) {
-    pieces++;
     try {
       JsonArray expanded = IriMasks.unmask(expand(piece)).asJsonArray();
       checkLanguages(expanded);
-      ToRdfProcessor.toRdf(
-          this, JsonLdPieces.renameBlanks(expanded, labelled).asJsonArray(), options);
+      new WideNodes(labelled, this::emit)
+          .cut(JsonLdPieces.renameBlanks(expanded, labelled).asJsonArray());
     } catch (JsonLdError problem) {
       if (problem.getCode() != JsonLdErrorCode.UNDEFINED_TERM) {
-        throw bad(0, IriMasks.unmask(String.valueOf(problem.getMessage())));
+        throw bad(problem);
       }
       undefinedKey = bad(0, "it holds no statement, since no @context defines its keys");
+    }
+  }
+
+  private void emit(JsonArray expanded) {
+    pieces++;
+    try {
+      ToRdfProcessor.toRdf(this, expanded, options);
+    } catch (JsonLdError problem) {
+      throw bad(problem);
     }
   }
 
@@ -125,7 +137,11 @@ final class JsonLdParser implements RdfQuadConsumer {
     Deque<Set<String>> names = new ArrayDeque<>();
     try (JsonParser json = Json.createParser(new ByteArrayInputStream(text))) {
       while (json.hasNext()) {
-        switch (json.next()) {
+        JsonParser.Event event = json.next();
+        if (names.isEmpty() && !STRUCTURE.contains(event)) {
+          throw bad(0, "JSON-LD is an object or a list of objects");
+        }
+        switch (event) {
           case START_OBJECT -> names.push(new HashSet<>());
           case END_OBJECT -> names.pop();
           case VALUE_STRING -> string(json);
@@ -195,6 +211,10 @@ final class JsonLdParser implements RdfQuadConsumer {
     return RdfQuadConsumer.isBlank(name)
         ? Term.blank(blankPrefix + pieces + name.substring("_:".length()))
         : Term.iri(name);
+  }
+
+  private HindsightException bad(JsonLdError problem) {
+    return bad(0, IriMasks.unmask(String.valueOf(problem.getMessage())));
   }
 
   private HindsightException bad(long line, String problem) {

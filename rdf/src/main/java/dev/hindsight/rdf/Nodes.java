@@ -11,6 +11,9 @@ import org.apache.jena.graph.NodeFactory;
 
 /** Converts between Hindsight's terms and Jena's nodes. Blank nodes keep their labels. */
 public final class Nodes {
+  /** Jena works out the value of a number or a date in quadratic time, so longer ones get none. */
+  public static final int LONGEST_VALUE = 4096;
+
   private Nodes() {}
 
   /**
@@ -39,14 +42,15 @@ public final class Nodes {
       case BLANK -> NodeFactory.createBlankNode(term.text());
       case STRING -> NodeFactory.createLiteralString(term.text());
       case LANGUAGE -> NodeFactory.createLiteralLang(term.text(), term.language());
-      default ->
-          NodeFactory.createLiteralDT(term.text(), datatype(requireNonNull(term.datatype())));
+      default -> NodeFactory.createLiteralDT(term.text(), datatype(term));
     };
   }
 
   // Jena's getSafeTypeByName would keep every unknown datatype for the life of the process.
-  private static RDFDatatype datatype(String iri) {
-    RDFDatatype known = TypeMapper.getInstance().getTypeByName(iri);
+  private static RDFDatatype datatype(Term literal) {
+    String iri = requireNonNull(literal.datatype());
+    RDFDatatype known =
+        literal.bytes().length > LONGEST_VALUE ? null : TypeMapper.getInstance().getTypeByName(iri);
     return known != null ? known : new BaseDatatype(iri);
   }
 }

@@ -7,4 +7,7 @@ import org.jspecify.annotations.Nullable;
 public interface QuadSink {
   /** The graph is null for a statement that names none. */
   void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph);
+
+  /** Hears of a file in an archive that is not read, since its name gives no syntax. */
+  default void ignored(String file) {}
 }

@@ -111,7 +111,12 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
       Syntax syntax = Syntax.ofFile(entry.getName());
       // File managers hide files of their own in archives, under the names of the real ones.
-      if (syntax != null && !entry.getName().matches("(?:.*/)?\\.[^/]*")) {
+      if (entry.isDirectory() || entry.getName().matches("(?:.*/)?\\.[^/]*")) {
+        continue;
+      }
+      if (syntax == null) {
+        sinks.getFirst().ignored(document.name() + "/" + entry.getName());
+      } else {
         found = true;
         InputStream file = new BufferedInputStream(CloseShieldInputStream.wrap(zip), BUFFER_BYTES);
         readPlain(

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -485,6 +486,28 @@ class RdfReaderTest {
       assertEquals(24_000, quads.size());
       assertEquals(2 + 24_001, quads.stream().flatMap(List::stream).distinct().count());
     }
+  }
+
+  @Test
+  void aJsonLdPropertyWithManyValuesKeepsItsSubjectAndGraph() {
+    String values =
+        IntStream.range(0, 300)
+            .mapToObj(i -> "{\"urn:n\": " + i + "}")
+            .collect(Collectors.joining(",", "[", "]"));
+    String json =
+        """
+        {"urn:about": 1, "@graph": {"urn:has": {"urn:one": 1, "urn:many": %s, "urn:list": {"@list": %<s}}}}
+        """;
+    List<List<Term>> quads = read(json.formatted(values), Syntax.JSON_LD);
+    Map<String, List<List<Term>>> by =
+        quads.stream().collect(Collectors.groupingBy(quad -> quad.get(1).text()));
+    Term graph = by.get("urn:about").getFirst().getFirst();
+    Term subject = by.get("urn:has").getFirst().get(2);
+    assertEquals(4 + 2 * 300 + 3 * 300, quads.size());
+    assertEquals(quads.size() - 1, quads.stream().filter(it -> graph.equals(it.getLast())).count());
+    assertEquals(subject, by.get("urn:one").getFirst().getFirst());
+    assertEquals(300, by.get("urn:many").stream().filter(it -> it.contains(subject)).count());
+    assertEquals(600, by.get("urn:n").stream().map(List::getFirst).distinct().count());
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.apache.jena.query.QueryParseException;
 import org.apache.jena.query.Syntax;
 import org.apache.jena.shared.JenaException;
 import org.apache.jena.sparql.expr.Expr;
+import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueString;
 import org.apache.jena.sparql.lang.SyntaxVarScope;
 import org.apache.jena.sparql.lang.sparql_11.javacc.JavaCharStream;
@@ -43,6 +44,18 @@ final class JenaParser extends SPARQLParser11 {
 
   /** More would pass the algebra's depth, but only after a scope check in quadratic time. */
   private static final int MAX_BINDS_IN_GROUP = 512;
+
+  /** Jena reads a list in a time that grows with the square of its length. */
+  private static final int MAX_LIST_MEMBERS = 50_000;
+
+  /** Prefixes and blank nodes let a short text take far more memory than its length. */
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private static final int BYTES_PER_TOKEN = 64;
+  private static final int BYTES_PER_BLANK_NODE = 256;
+
+  private static final String ADJUST_TOKEN =
+      "<http://jena.apache.org/ARQ/function#adjust-to-timezone>";
 
   static {
     JenaSystem.init();
@@ -149,7 +162,48 @@ final class JenaParser extends SPARQLParser11 {
   // Jena would take the dot segments out of an absolute IRI, which makes it another term.
   @Override
   protected String resolveIRI(String iri, int line, int column) {
-    return TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
+    boolean absolute = TermRules.isAbsolute(iri);
+    if (!absolute) {
+      SizeLimit.RELATIVE_IRI.check(iri.length() + getPrologue().getBaseURI().length());
+    }
+    String resolved = absolute ? iri : super.resolveIRI(iri, line, column);
+    tokens().charge(resolved.length());
+    return resolved;
+  }
+
+  @Override
+  protected String resolvePName(String name, int line, int column) {
+    String iri = super.resolvePName(name, line, column);
+    tokens().charge(iri.length());
+    return iri;
+  }
+
+  @Override
+  protected Node createBNode(int line, int column) {
+    tokens().charge(BYTES_PER_BLANK_NODE);
+    return super.createBNode(line, column);
+  }
+
+  @Override
+  protected Node createListNode(int line, int column) {
+    if (++tokens().listMembers > MAX_LIST_MEMBERS) {
+      throw LimitedTokens.pastLimit(token, "a statement's lists have more than 50,000 members");
+    }
+    return super.createListNode(line, column);
+  }
+
+  private LimitedTokens tokens() {
+    return (LimitedTokens) token_source;
+  }
+
+  @Override
+  protected Node createLiteralInteger(String digits) {
+    return Nodes.node(Term.of(TermKind.INTEGER, digits));
+  }
+
+  @Override
+  protected Node createLiteralDecimal(String digits) {
+    return Nodes.node(Term.of(TermKind.DECIMAL, digits));
   }
 
   // Jena would read <_:label> as a blank node of the data.
@@ -170,6 +224,11 @@ final class JenaParser extends SPARQLParser11 {
   // Jena would compile a constant pattern of REGEX or REPLACE now, in Java's dialect.
   @Override
   protected Expr asExpr(Node node) {
+    if (node.isLiteral()
+        && node.getLiteralLexicalForm().length() > Nodes.LONGEST_VALUE
+        && Nodes.term(node).kind() != TermKind.STRING) {
+      return new NodeValueNode(node);
+    }
     if (!node.isLiteral() || Nodes.term(node).kind() != TermKind.STRING) {
       return super.asExpr(node);
     }
@@ -202,6 +261,8 @@ final class JenaParser extends SPARQLParser11 {
     private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
     private final Set<String> variables = new HashSet<>();
     private int depth;
+    private int listMembers;
+    private long bytes;
 
     LimitedTokens(String text) {
       // The stream grows its buffer in small steps, which is quadratic in a long literal.
@@ -213,9 +274,20 @@ final class JenaParser extends SPARQLParser11 {
       return text.length() + 16;
     }
 
+    void charge(int more) {
+      bytes += more;
+      if (bytes > MAX_BYTES) {
+        throw new HindsightException(
+            ErrorCode.MEMORY_LIMIT,
+            "with its names written out, the text takes over %d MiB of memory; split it, or load it as a file"
+                .formatted(MAX_BYTES >> 20));
+      }
+    }
+
     @Override
     public Token getNextToken() {
       Token token = read();
+      charge(BYTES_PER_TOKEN);
       if (token.image.equals("<-")) {
         // Jena has a token "<-" that SPARQL lacks, and would refuse ?x<-1.
         input_stream.backup(1);
@@ -229,6 +301,7 @@ final class JenaParser extends SPARQLParser11 {
           token.kind = IRIref;
           token.image = StatisticalAggregates.iriToken(token.image);
         }
+        case DOT -> listMembers = 0;
         case VAR1, VAR2 -> {
           variables.add(token.image.substring(1));
           SizeLimit.VARIABLES.check(variables.size());
@@ -265,7 +338,7 @@ final class JenaParser extends SPARQLParser11 {
       }
     }
 
-    /** MEDIAN or MODE, which the grammar lacks. Anything else that is no token is an error. */
+    /** ADJUST, MEDIAN or MODE, which the grammar lacks. Anything else is an error. */
     private Token unknownWord() {
       String read;
       try {
@@ -276,7 +349,8 @@ final class JenaParser extends SPARQLParser11 {
       } catch (IOException ended) {
         throw errorHere(StrayText.describe(input_stream.GetImage()));
       }
-      String iri = StatisticalAggregates.iriToken(read.substring(0, read.length() - 1));
+      String word = read.substring(0, read.length() - 1);
+      String iri = word.equals("ADJUST") ? ADJUST_TOKEN : StatisticalAggregates.iriToken(word);
       if (iri == null) {
         throw errorHere(StrayText.describe(read));
       }

@@ -29,7 +29,11 @@ final class Lexer {
     OTHER
   }
 
+  /** Past this much of namespaces, the full parser decides whether the text fits in memory. */
+  private static final long MAX_EXPANSION = Runtime.getRuntime().maxMemory() / 8;
+
   private final String text;
+  private long expansion;
   private int start;
   private int end;
 
@@ -128,7 +132,10 @@ final class Lexer {
     }
     int colon = text.indexOf(':', from);
     String namespace = prefixes.get(text.substring(from, colon));
-    return namespace == null ? null : namespace + text.substring(colon + 1, to);
+    expansion += namespace == null ? 0 : namespace.length();
+    return namespace == null || expansion > MAX_EXPANSION
+        ? null
+        : namespace + text.substring(colon + 1, to);
   }
 
   private Token name() {

@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.functions.KnownCall;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +34,7 @@ public final class Queries {
    *
    * @param base resolves relative IRIs; null for {@link #DEFAULT_BASE}
    * @throws HindsightException {@code QUERY_SYNTAX} with line and column, {@code LIMIT_EXCEEDED},
-   *     or what {@link dev.hindsight.functions.KnownCall#check} throws
+   *     or what {@link KnownCall#check} throws
    */
   public static ParsedQuery parse(String text, @Nullable String base) {
     String query = withoutByteOrderMark(text);
@@ -44,11 +45,22 @@ public final class Queries {
 
   /** The SELECT of the named variables, in that order, from an update's WHERE clause. */
   public static ParsedQuery select(Element where, List<String> variables) {
+    return selection(where, variables).checked();
+  }
+
+  /** As {@link #select}, for an update that puts new values in the place of those it deletes. */
+  public static ParsedQuery selectReplacements(Element where, List<String> variables) {
+    Translation translation = selection(where, variables);
+    translation.calls().forEach(KnownCall::checkArithmetic);
+    return translation.checked();
+  }
+
+  private static Translation selection(Element where, List<String> variables) {
     Query query = new Query();
     query.setQuerySelectType();
     query.setQueryPattern(where);
     variables.forEach(query::addResultVar);
-    return withinStack(() -> Translator.translate(query)).checked();
+    return withinStack(() -> Translator.translate(query));
   }
 
   /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */

@@ -126,6 +126,21 @@ class QueriesTest {
   }
 
   @Test
+  void aShortTextThatWouldFillTheHeapOrHoldAParserIsRefused() {
+    String prefix = "PREFIX p: <urn:" + "a".repeat(4 << 20) + "> ";
+    String update = prefix + "INSERT DATA { " + "p:s p:p p:o . ".repeat(10_000) + "}";
+    assertEquals(
+        ErrorCode.MEMORY_LIMIT,
+        assertThrows(HindsightException.class, () -> Queries.parseUpdate(update)).code());
+    String list = "INSERT DATA { <urn:s> <urn:p> (" + "1 ".repeat(50_001) + ") }";
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED,
+        assertThrows(HindsightException.class, () -> Queries.parseUpdate(list)).code());
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED, refusal("ASK { <" + "../".repeat(9000) + "> ?p ?o }").code());
+  }
+
+  @Test
   void errorsNameLineAndColumn() {
     assertEquals("line 2, column 9: unexpected }", refusal("SELECT * {\n  ?s ?p }").getMessage());
     for (String text :

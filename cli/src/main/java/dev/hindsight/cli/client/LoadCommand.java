@@ -144,6 +144,10 @@ public final class LoadCommand implements Callable<Integer> {
       answer
           .path("rejects")
           .forEach(line -> System.err.println(TextTable.printable(line.asText())));
+      for (JsonNode file : answer.path("ignoredFiles")) {
+        System.err.println(
+            TextTable.printable("Skipped " + file.asText() + ": its name gives no RDF syntax."));
+      }
     }
     long triples = answer.path("triples").asLong();
     long skipped = answer.path("skipped").asLong();

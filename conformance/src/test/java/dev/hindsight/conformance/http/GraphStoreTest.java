@@ -112,6 +112,25 @@ class GraphStoreTest extends OnSmallCluster {
   }
 
   @Test
+  void aRequestThatMayMeanSomethingElseDestroysNothing() {
+    client.send("PUT", "/data?graph=urn:g", TURTLE, FIRST).ok();
+    client.send("PUT", "/data?default", TURTLE, SECOND).ok();
+    List<String> before = client.quads();
+    assertEquals(400, client.send("DELETE", "/data?graph=urn:g", TURTLE, SECOND).status());
+    assertEquals(400, client.send("DELETE", "/data?default=false").status());
+    assertEquals(409, client.send("DELETE", "/data?graph=urn:g&store=b").status());
+    assertEquals(
+        400, client.send("PUT", "/data?default", "application/ld+json", "[\"error\"]").status());
+    Client overriding = client.with("X-HTTP-Method-Override", "DELETE");
+    assertEquals(400, overriding.send("POST", "/data?default", TURTLE, FIRST).status());
+    Client.Reply joined =
+        client.update(
+            "DELETE { ?s ?p ?o } INSERT { ?s ?p ?new } WHERE { ?s ?p ?o BIND(?o + ' mg' AS ?new) }");
+    assertTrue(joined.body().contains("use CONCAT()"), joined.body());
+    assertEquals(before, client.quads());
+  }
+
+  @Test
   void putReplacesTheDefaultGraph() {
     assertEquals(200, client.send("PUT", "/data?default", TURTLE, FIRST).status());
     assertHolds("/data?default", FIRST);

@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 
 class LoadsTest extends OnSmallCluster {
@@ -37,6 +39,19 @@ class LoadsTest extends OnSmallCluster {
         .send("POST", "/load?store=b&delete=true", "application/n-triples", numbered(60_000))
         .ok();
     assertEquals(List.of("40000"), client.rows(COUNT));
+  }
+
+  @Test
+  void theAnswerNamesTheFilesOfAnArchiveThatWereNotRead() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(packed)) {
+      for (String name : List.of("a.nt", "b.nt.part2")) {
+        zip.putNextEntry(new ZipEntry(name));
+        zip.write(numbered(1).getBytes(UTF_8));
+      }
+    }
+    Client.Reply reply = client.send("POST", "/load?name=all.zip", packed.toByteArray()).ok();
+    assertEquals("[\"all.zip/b.nt.part2\"]", reply.json().get("ignoredFiles").toString());
   }
 
   @Test

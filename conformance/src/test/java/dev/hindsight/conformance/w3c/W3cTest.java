@@ -2,6 +2,7 @@ package dev.hindsight.conformance.w3c;
 
 import static dev.hindsight.conformance.w3c.Suite.one;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.Endpoint;
 import dev.hindsight.conformance.Endpoint.Reply;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.jena.rdf.model.Resource;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +25,17 @@ import org.junit.jupiter.api.TestFactory;
  * table of tests left out is the only list of them. {@code -Dw3c=TEXT} runs those so named.
  */
 class W3cTest {
+  private static final Map<String, String> MADE_UP_FUNCTIONS =
+      Map.of(
+          "syntax-expr-05.rq", ":myFunc",
+          "syntax-order-05.rq", ":func",
+          "syntax-order-06.rq", ":func2",
+          "syntax-function-01.rq", "q:name",
+          "syntax-function-02.rq", "q:name",
+          "syntax-function-03.rq", "q:name",
+          "syntax-function-04.rq", "q:name",
+          "syntax-select-expr-04.rq", ":function");
+
   private static Suite suite;
   private static StandIns standIns;
   private static TestCluster cluster;
@@ -88,19 +101,31 @@ class W3cTest {
   }
 
   /**
-   * A well-formed request may still name an address that is not allowed, a missing graph or a
-   * made-up function.
+   * A query that calls a made-up function must be refused for that alone: by name, not as bad
+   * syntax, and no longer once a real function stands in its place.
    */
+  private static String withRealFunction(String text, String function) {
+    Reply refused = endpoint.query(text, "", "*/*");
+    assertEquals(400, refused.status(), text);
+    assertTrue(refused.text().contains("\"UNSUPPORTED\""), refused.text());
+    assertTrue(refused.text().contains(function.split(":")[1] + ">"), refused.text());
+    return text.replace(function, "<http://www.w3.org/2005/xpath-functions#concat>");
+  }
+
+  /** A well-formed request may still name an address that is not allowed, or a missing graph. */
   private static void syntax(Resource file, boolean wellFormed) {
     String text = suite.request(file);
+    String madeUp = MADE_UP_FUNCTIONS.get(file.getURI().replaceFirst(".*/", ""));
+    if (madeUp != null) {
+      text = withRealFunction(text, madeUp);
+    }
     Reply reply =
         file.getURI().endsWith(".ru") ? endpoint.update(text, "") : endpoint.query(text, "", "*/*");
     if (!wellFormed) {
       assertEquals(400, reply.status(), text);
     } else if (!reply
         .text()
-        .matches(
-            "(?s).*(ADDRESS_NOT_ALLOWED|there is no graph|exists already|unknown function <http://ex).*")) {
+        .matches("(?s).*(ADDRESS_NOT_ALLOWED|there is no graph|exists already).*")) {
       reply.succeeded();
     }
   }

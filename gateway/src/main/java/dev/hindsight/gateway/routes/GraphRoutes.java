@@ -143,7 +143,11 @@ final class GraphRoutes {
     Exchange exchange = call.exchange();
     String named = call.parameters().one("graph");
     boolean direct = !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
-    boolean usual = call.parameters().one("default") != null;
+    String usualValue = call.parameters().one("default");
+    boolean usual = usualValue != null;
+    if (usual && !usualValue.isEmpty() && !usualValue.equalsIgnoreCase("true")) {
+      throw new HindsightException(ErrorCode.BAD_REQUEST, "'default' takes no value");
+    }
     if ((named != null ? 1 : 0) + (direct ? 1 : 0) + (usual ? 1 : 0) > 1) {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "the request names two graphs");
     }
@@ -221,6 +225,12 @@ final class GraphRoutes {
   private void delete(Call call) {
     Exchange exchange = call.exchange();
     WriteKind.DELETE_GRAPH.check(exchange);
+    if (exchange.bytes().length > 0) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "DELETE drops a whole graph, and takes no body; to remove a file's triples, POST it with"
+              + " delete=true");
+    }
     call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
     Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
     Term graph = requiredGraph(call);
@@ -230,9 +240,17 @@ final class GraphRoutes {
                 commits.unlessRepeated(
                     () -> {
                       requireExisting(call, graph);
+                      requireInNamedStore(call, graph, commits.store());
                       return commits.commit(Write.of(List.of(graph), List.of(), List.of()));
                     }));
     exchange.response().json(200, Map.of("version", version));
+  }
+
+  private static void requireInNamedStore(Call call, Term graph, Store store) {
+    if (call.parameters().one("store") != null && call.catalog().home(graph) != store.id()) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "graph " + graph + " does not live in store " + store.name());
+    }
   }
 
   private void upload(Call call) {

@@ -23,7 +23,12 @@ enum WriteKind {
   ADMINISTRATION("plan seconds keep-made");
 
   private static final List<String> CONDITIONS =
-      List.of("If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range");
+      List.of(
+          "If-Match",
+          "If-None-Match",
+          "If-Unmodified-Since",
+          "Content-Range",
+          "X-HTTP-Method-Override");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> parameters;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class LoadIntake {
   private static final int HELD_QUADS = 2000;
   private static final int HELD_BYTES = 512 << 10;
+  private static final int LISTED_FILES = 1000;
 
   private final Call call;
   private final Commits commits;
@@ -35,7 +36,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
-
+  private final List<String> ignoredFiles = new ArrayList<>();
   private @Nullable BulkLoad bulk;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
@@ -67,6 +68,11 @@ final class LoadIntake {
 
   long count() {
     return sinks.stream().mapToLong(sink -> sink.count).sum();
+  }
+
+  /** Files in archives that were not read, up to {@link #LISTED_FILES}. */
+  List<String> ignoredFiles() {
+    return ignoredFiles;
   }
 
   /** Refuses early, and by name, what the commit would. */
@@ -163,6 +169,13 @@ final class LoadIntake {
         heldBytes += subject.length() + predicate.length() + object.length() + graph.length();
       } else {
         feed().add(subject, predicate, object, graph);
+      }
+    }
+
+    @Override
+    public void ignored(String file) {
+      if (ignoredFiles.size() < LISTED_FILES) {
+        ignoredFiles.add(file);
       }
     }
 

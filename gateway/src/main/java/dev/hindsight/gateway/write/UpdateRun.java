@@ -186,7 +186,9 @@ final class UpdateRun {
     Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
     Found found = new Found();
     lookups.select(
-        Queries.select(modify.getWherePattern(), variables),
+        modify.hasDeleteClause() && modify.hasInsertClause()
+            ? Queries.selectReplacements(modify.getWherePattern(), variables)
+            : Queries.select(modify.getWherePattern(), variables),
         datasetOf(modify),
         solution -> {
           deleted.fill(solution, found::delete);

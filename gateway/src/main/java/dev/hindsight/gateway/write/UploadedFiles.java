@@ -141,7 +141,9 @@ public final class UploadedFiles {
           "skipped",
           upload.rejects.size(),
           "rejects",
-          upload.rejects);
+          upload.rejects,
+          "ignoredFiles",
+          intake.ignoredFiles());
     } finally {
       intake.abort();
     }
