@@ -44,3 +44,17 @@ A signature is checked once a minute for each token; other requests pay one hash
 
 The log names the graphs that a write cleared, and not its text, which would put triples of every store on each gateway's disk. It is written after the answer and not synced:
 waiting for a disk would make a gateway's disk part of every write.
+
+## A 502 from HAProxy after all
+
+The closed connection was not harmless. HAProxy sends no status when a server dies under any but the first request of a client's connection (`abort_keep_alive` in its source), and against a mock server that died after
+reading a POST, curl sent that POST again by itself.
+
+| Option | Result |
+|---|---|
+| HTTP/2 to clients | Worse: the stream is refused as unprocessed, and curl sent the POST six times. The test saw no failure at all, which is how we noticed. |
+| Close each client's connection after one request | A TLS handshake for each query; not tried |
+| Have HAProxy add an `Idempotency-Key` and retry | A refused repeat would tell the client that its applied write was not applied; not tried |
+| **A second hop inside HAProxy, over a Unix socket** | Chosen. Each request is the first of its inner connection. It costs HAProxy a local connection for each request, which was not timed. |
+
+`BalancersTest` again takes only a 502.

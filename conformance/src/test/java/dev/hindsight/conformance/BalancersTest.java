@@ -1,8 +1,6 @@
 package dev.hindsight.conformance;
 
 import static dev.hindsight.conformance.Shell.succeeds;
-import static java.net.http.HttpClient.Version.HTTP_1_1;
-import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,7 +13,6 @@ import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,13 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 class BalancersTest {
   private static final int CLIENTS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
-  private static final String BAD_GATEWAY = ".*status 502";
-
-  /**
-   * After a connection's first HTTP/1.1 request, HAProxy passes a closed connection on as such, and
-   * sends no status: {@code abort_keep_alive} in its {@code http_ana.c}.
-   */
-  private static final String BAD_GATEWAY_OR_CLOSED = ".*(status 502|received no bytes)";
 
   private final List<Clients> groups = new ArrayList<>();
   private final List<Process> balancers = new ArrayList<>();
@@ -49,19 +39,13 @@ class BalancersTest {
 
   @TempDir Path folder;
 
-  /** Clients of one balancer, and what each must be told when its gateway dies. */
+  /** Clients of one balancer. */
   private record Clients(
-      String name,
-      GatewayClient client,
-      HttpClient.Version version,
-      String told,
-      Queue<String> failures,
-      AtomicLong rounds) {
+      String name, GatewayClient client, Queue<String> failures, AtomicLong rounds) {
     JsonNode post(String kind, String text) throws IOException {
       return client.json(
           client
               .request("/sparql")
-              .version(version)
               .header("Content-Type", "application/sparql-" + kind)
               .POST(HttpRequest.BodyPublishers.ofString(text)));
     }
@@ -90,9 +74,7 @@ class BalancersTest {
     }
   }
 
-  private void startClients(
-      String name, int port, Secrets secrets, HttpClient.Version version, String told)
-      throws IOException {
+  private void startClients(String name, int port, Secrets secrets) throws IOException {
     String url = "https://localhost:" + port;
     Object[] probe = {
       "query",
@@ -104,10 +86,8 @@ class BalancersTest {
     assertTrue(Polling.await(PATIENCE, () -> Shell.run(probe).status() == 0));
     Clients group =
         new Clients(
-            name + " " + version,
+            name,
             new GatewayClient(url, secrets.rootToken(), secrets.authority()),
-            version,
-            told,
             new ConcurrentLinkedQueue<>(),
             new AtomicLong());
     groups.add(group);
@@ -138,6 +118,7 @@ class BalancersTest {
             .replaceAll("/etc/\\w+/sparql.example.(pem|key)", both.toString())
             .replaceAll("/etc/\\w+/authority.pem", secrets.authority().toString())
             .replaceFirst("(listen |bind ):?443", "$1" + "127.0.0.1:" + port)
+            .replace("/run/haproxy", folder.toString())
             .replace("db1:7070", config.gateways().getFirst().getAuthority())
             .replace("db2:7070", config.gateways().getLast().getAuthority());
     String file =
@@ -196,9 +177,8 @@ class BalancersTest {
       int nginx = port + 8;
       balancers.add(startBalancer("haproxy", port, config, secrets));
       balancers.add(startBalancer("nginx", nginx, config, secrets));
-      startClients("nginx", nginx, secrets, HTTP_1_1, BAD_GATEWAY);
-      startClients("haproxy", port, secrets, HTTP_2, BAD_GATEWAY);
-      startClients("haproxy", port, secrets, HTTP_1_1, BAD_GATEWAY_OR_CLOSED);
+      startClients("nginx", nginx, secrets);
+      startClients("haproxy", port, secrets);
       awaitTraffic();
       restartAll(out, config, machines);
       awaitTraffic();
@@ -211,7 +191,7 @@ class BalancersTest {
             "%s: %s rounds; the kill failed %s".formatted(group.name, group.rounds, group.failures);
         System.out.println(outcome);
         assertTrue(group.failures.size() <= CLIENTS, outcome);
-        assertTrue(group.failures.stream().allMatch(each -> each.matches(group.told)), outcome);
+        assertTrue(group.failures.stream().allMatch(each -> each.endsWith("status 502")), outcome);
       }
     }
   }
