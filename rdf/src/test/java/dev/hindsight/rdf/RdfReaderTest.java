@@ -497,8 +497,9 @@ class RdfReaderTest {
     String json =
         """
         {"urn:about": 1, "@graph": {"urn:has": {"urn:one": 1, "urn:many": %s, "urn:list": {"@list": %<s}}}}
-        """;
-    List<List<Term>> quads = read(json.formatted(values), Syntax.JSON_LD);
+        """
+            .formatted(values);
+    List<List<Term>> quads = read(json, Syntax.JSON_LD);
     Map<String, List<List<Term>>> by =
         quads.stream().collect(Collectors.groupingBy(quad -> quad.get(1).text()));
     Term graph = by.get("urn:about").getFirst().getFirst();
