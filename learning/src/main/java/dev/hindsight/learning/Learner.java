@@ -174,7 +174,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     if (analyze) {
       long start = System.nanoTime();
       Execution execution = new Execution(engine, selector, recorder.get(), cell, selection, query);
-      ResultSink sink = new ResultSink.Discard(clock);
+      ResultSink sink = ResultSink.discarding(clock);
       RunStats stats = plain ? runBaseline(query, selection, sink) : execution.run(sink);
       actual = new Trial.Run(stats, System.nanoTime() - start);
       plan = execution.plan();

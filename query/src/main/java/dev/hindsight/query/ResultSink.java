@@ -7,17 +7,23 @@ import org.jspecify.annotations.Nullable;
 /** Takes a query's solutions. Its methods may wait through {@link Fiber}, and may throw to stop. */
 public interface ResultSink {
   /** Drops everything, for trials. */
-  ResultSink DISCARD = new Discard(null);
+  ResultSink DISCARD = discarding(null);
 
-  /** Drops every row. */
-  record Discard(@Nullable StepClock clock) implements ResultSink {
-    @Override
-    public void rows(int[][] columns, int count, Terms terms) {}
+  static ResultSink discarding(@Nullable StepClock clock) {
+    return new ResultSink() {
+      @Override
+      public @Nullable StepClock clock() {
+        return clock;
+      }
 
-    @Override
-    public boolean reset() {
-      return true;
-    }
+      @Override
+      public void rows(int[][] columns, int count, Terms terms) {}
+
+      @Override
+      public boolean reset() {
+        return true;
+      }
+    };
   }
 
   /** Where to note the time of each step, if that is wanted. */
