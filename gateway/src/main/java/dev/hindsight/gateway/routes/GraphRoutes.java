@@ -145,7 +145,7 @@ final class GraphRoutes {
     boolean direct = !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
     String usualValue = call.parameters().one("default");
     boolean usual = usualValue != null;
-    if (usual && !usualValue.isEmpty() && !usualValue.equalsIgnoreCase("true")) {
+    if (usualValue != null && !usualValue.isEmpty() && !usualValue.equalsIgnoreCase("true")) {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "'default' takes no value");
     }
     if ((named != null ? 1 : 0) + (direct ? 1 : 0) + (usual ? 1 : 0) > 1) {
