@@ -34,6 +34,8 @@ public final class Outline {
   /** Kept for a statistics epoch, because every query needs its class. */
   volatile ShapeClass.@Nullable Scales scales;
 
+  volatile Sources.@Nullable Proven proven;
+
   /** The last few answers of {@link #isLocal}, which every query asks too. */
   private volatile List<Locality> localities = List.of();
 
@@ -124,7 +126,11 @@ public final class Outline {
   /** Whether it has patterns to reorder, and no other endpoint would notice a second start. */
   public boolean mayRunAnotherWay() {
     return items.stream().filter(item -> item.operation() instanceof Pattern).count() > 1
-        && items.stream().noneMatch(item -> item.operation() instanceof Operation.Service);
+        && !callsService();
+  }
+
+  public boolean callsService() {
+    return items.stream().anyMatch(item -> item.operation() instanceof Operation.Service);
   }
 
   /** The item in words, with no query's constants. */

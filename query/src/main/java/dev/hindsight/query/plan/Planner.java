@@ -1,5 +1,7 @@
 package dev.hindsight.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the items of each block, by dynamic programming over the sets of items placed. Only the
@@ -27,6 +30,8 @@ public final class Planner {
   /** When unfinished plans are compared, each row in flight is charged for a further probe. */
   private static final double PENDING_ROW_MICROS = Work.KEY_MICROS + Work.PROBE_MICROS;
 
+  private static final List<Choices.Method> ALL_METHODS = List.of(Choices.Method.values());
+
   private record Option(int position, Choices.Method method) {}
 
   private record Situation(int block, Slots certain, Slots possible, int magnitude) {}
@@ -39,6 +44,9 @@ public final class Planner {
   private final Map<Situation, Partial> planned = new HashMap<>();
   private final CostModel model;
   private final Policy policy;
+
+  /** How often a policy has left more than one move to cost. */
+  private int choices;
 
   private Planner(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
@@ -61,7 +69,12 @@ public final class Planner {
   /** The cheapest plan found. With {@link Estimates#CATALOG}, the baseline. */
   public static Choices choose(
       Outline outline, Catalog catalog, long shapeClass, Estimates estimates) {
-    return search(outline, catalog, shapeClass, estimates, Planner::sensible);
+    return search(
+        outline,
+        catalog,
+        shapeClass,
+        estimates,
+        ShapeClass.isOnCopy(shapeClass) ? Planner::sensibleOnCopy : Planner::sensible);
   }
 
   /** The same orders and methods, with new predictions. It throws if they are not legal here. */
@@ -135,7 +148,7 @@ public final class Planner {
     return switch (item.operation()) {
       case Operation.Walk walk -> Walks.methods(walk, certain);
       case Pattern pattern when possible.has(pattern.subject()) && possible.has(pattern.object()) ->
-          List.of(Choices.Method.values());
+          ALL_METHODS;
       case Pattern pattern when possible.has(pattern.subject()) || possible.has(pattern.object()) ->
           List.of(Choices.Method.BIND, Choices.Method.FETCH);
       case Operation.Subquery subquery when certain.meets(subquery.seeds()) ->
@@ -191,24 +204,43 @@ public final class Planner {
     return best;
   }
 
+  /** A greedy order comes first. Its cost bounds the search. */
   private Partial search(Block block, Flow entry, long entryKey) {
     int size = block.items().size();
-    int width = Math.max(1, MOVES_PER_BLOCK / Math.max(1, size * size));
+    int width = MOVES_PER_BLOCK / Math.max(1, size * size);
+    int before = choices;
+    Partial greedy = requireNonNull(search(block, entry, entryKey, 1, Double.POSITIVE_INFINITY));
+    if (choices == before || width <= 1) {
+      return greedy;
+    }
+    Partial best = search(block, entry, entryKey, width, greedy.micros());
+    return best != null && best.micros() <= greedy.micros() ? best : greedy;
+  }
+
+  /** Keeps so many plans of each size. Null if all of those pass the bound. */
+  private @Nullable Partial search(
+      Block block, Flow entry, long entryKey, int width, double bound) {
     List<Partial> level = List.of(Partial.start(block, entry));
-    for (int placed = 0; placed < size; placed++) {
+    for (int placed = 0; placed < block.items().size(); placed++) {
       Map<Slots, Partial> bySet = new LinkedHashMap<>();
       for (Partial plan : level) {
-        for (Option option : policy.consider(plan, legal(plan))) {
+        List<Option> options = policy.consider(plan, legal(plan));
+        choices += options.size() > 1 ? 1 : 0;
+        for (Option option : options) {
           Partial longer = model.append(plan, option.position, option.method, entryKey);
-          bySet.merge(
-              longer.placed(), longer, (old, other) -> promise(other) < promise(old) ? other : old);
+          if (!(longer.settledMicros() > bound)) {
+            bySet.merge(
+                longer.placed(),
+                longer,
+                (old, other) -> promise(other) < promise(old) ? other : old);
+          }
         }
       }
       level = new ArrayList<>(bySet.values());
       level.sort(Comparator.comparingDouble(Planner::promise));
       level = level.subList(0, Math.min(width, level.size()));
     }
-    return level.getFirst();
+    return level.isEmpty() ? null : level.getFirst();
   }
 
   private static double promise(Partial plan) {
@@ -232,6 +264,15 @@ public final class Planner {
       }
     }
     return options;
+  }
+
+  /** Nothing is sent anywhere, so a pattern always takes all that is bound. */
+  private static List<Option> sensibleOnCopy(Partial plan, List<Option> legal) {
+    legal.removeIf(
+        option ->
+            option.method != Choices.Method.BIND
+                && plan.block().items().get(option.position).operation() instanceof Pattern);
+    return sensible(plan, legal);
   }
 
   /**

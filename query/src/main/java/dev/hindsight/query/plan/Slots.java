@@ -4,27 +4,36 @@ import dev.hindsight.algebra.Operand;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of small numbers: variables, or the items of a block. */
 final class Slots {
-  static final Slots NONE = new Slots(new long[0]);
+  private static final long[] NO_WORDS = {};
+  static final Slots NONE = new Slots(0, NO_WORDS);
 
-  /** The last word is never zero. */
-  private final long[] words;
+  /** The numbers below 64, which are all that most queries have. */
+  private final long low;
 
-  private Slots(long[] words) {
-    int length = words.length;
-    while (length > 0 && words[length - 1] == 0) {
+  /** The rest. The last word is never zero. */
+  private final long[] high;
+
+  private Slots(long low, long[] high) {
+    int length = high.length;
+    while (length > 0 && high[length - 1] == 0) {
       length--;
     }
-    this.words = length == words.length ? words : Arrays.copyOf(words, length);
+    this.low = low;
+    this.high = length == high.length ? high : Arrays.copyOf(high, length);
   }
 
   static Slots of(Collection<Integer> slots) {
     BitSet bits = new BitSet();
     slots.forEach(bits::set);
-    return new Slots(bits.toLongArray());
+    long[] words = bits.toLongArray();
+    return words.length == 0
+        ? NONE
+        : new Slots(words[0], Arrays.copyOfRange(words, 1, words.length));
   }
 
   /** The variables among some operands. */
@@ -39,36 +48,33 @@ final class Slots {
   }
 
   Slots with(int slot) {
-    long[] more = Arrays.copyOf(words, Math.max(words.length, slot / Long.SIZE + 1));
-    more[slot / Long.SIZE] |= 1L << slot;
-    return new Slots(more);
+    if (slot < Long.SIZE) {
+      return new Slots(low | 1L << slot, high);
+    }
+    long[] more = Arrays.copyOf(high, Math.max(high.length, slot / Long.SIZE));
+    more[slot / Long.SIZE - 1] |= 1L << slot;
+    return new Slots(low, more);
   }
 
   Slots plus(Slots other) {
-    if (containsAll(other)) {
-      return this;
-    }
-    long[] both = Arrays.copyOf(words, Math.max(words.length, other.words.length));
-    for (int i = 0; i < other.words.length; i++) {
-      both[i] |= other.words[i];
-    }
-    return new Slots(both);
+    return containsAll(other) ? this : new Slots(low | other.low, high(other, (a, b) -> a | b));
   }
 
   Slots minus(Slots other) {
-    long[] rest = words.clone();
-    for (int i = 0; i < rest.length; i++) {
-      rest[i] &= ~other.word(i);
-    }
-    return new Slots(rest);
+    return new Slots(low & ~other.low, high(other, (a, b) -> a & ~b));
   }
 
   Slots and(Slots other) {
-    long[] common = words.clone();
-    for (int i = 0; i < common.length; i++) {
-      common[i] &= other.word(i);
+    return new Slots(low & other.low, high(other, (a, b) -> a & b));
+  }
+
+  private long[] high(Slots other, LongBinaryOperator operator) {
+    if (high.length == 0 && other.high.length == 0) {
+      return NO_WORDS;
     }
-    return new Slots(common);
+    long[] words = new long[Math.max(high.length, other.high.length)];
+    Arrays.setAll(words, i -> operator.applyAsLong(word(i + 1), other.word(i + 1)));
+    return words;
   }
 
   boolean has(int slot) {
@@ -80,8 +86,8 @@ final class Slots {
   }
 
   boolean containsAll(Slots other) {
-    for (int i = 0; i < other.words.length; i++) {
-      if ((other.words[i] & ~word(i)) != 0) {
+    for (int i = 0; i <= other.high.length; i++) {
+      if ((other.word(i) & ~word(i)) != 0) {
         return false;
       }
     }
@@ -89,8 +95,8 @@ final class Slots {
   }
 
   boolean meets(Slots other) {
-    for (int i = 0; i < words.length; i++) {
-      if ((words[i] & other.word(i)) != 0) {
+    for (int i = 0; i <= high.length; i++) {
+      if ((word(i) & other.word(i)) != 0) {
         return true;
       }
     }
@@ -98,12 +104,12 @@ final class Slots {
   }
 
   boolean isEmpty() {
-    return words.length == 0;
+    return low == 0 && high.length == 0;
   }
 
   int size() {
-    int size = 0;
-    for (long word : words) {
+    int size = Long.bitCount(low);
+    for (long word : high) {
       size += Long.bitCount(word);
     }
     return size;
@@ -112,8 +118,8 @@ final class Slots {
   int[] toArray() {
     int[] slots = new int[size()];
     int at = 0;
-    for (int i = 0; i < words.length; i++) {
-      for (long rest = words[i]; rest != 0; rest &= rest - 1) {
+    for (int i = 0; i <= high.length; i++) {
+      for (long rest = word(i); rest != 0; rest &= rest - 1) {
         slots[at++] = i * Long.SIZE + Long.numberOfTrailingZeros(rest);
       }
     }
@@ -123,23 +129,23 @@ final class Slots {
   /** The set itself as a mask if all are below 64, and otherwise a hash of it. */
   long fingerprint() {
     long folded = 0;
-    for (int i = words.length - 1; i >= 0; i--) {
-      folded = folded * 0x9E3779B97F4A7C15L + words[i];
+    for (int i = high.length; i >= 0; i--) {
+      folded = folded * 0x9E3779B97F4A7C15L + word(i);
     }
     return folded;
   }
 
   private long word(int index) {
-    return index < words.length ? words[index] : 0;
+    return index == 0 ? low : index <= high.length ? high[index - 1] : 0;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Slots slots && Arrays.equals(words, slots.words);
+    return other instanceof Slots slots && low == slots.low && Arrays.equals(high, slots.high);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(words);
+    return 31 * Long.hashCode(low) + Arrays.hashCode(high);
   }
 }

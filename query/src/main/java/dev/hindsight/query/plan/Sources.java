@@ -4,12 +4,14 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.NamespaceProof.End;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which stores each item needs. A store is left out only on proof from the catalog's summary: it
@@ -30,6 +32,9 @@ public final class Sources {
   /** That a variable's term must be in some namespaces for a row to survive. */
   private record Bound(int slot, Namespaces namespaces) {}
 
+  /** The stores of each item. They take long to prove, and each step of planning needs them. */
+  record Proven(Summary summary, long allowed, long[] masks) {}
+
   /**
    * Finds the sources of a shape.
    *
@@ -48,7 +53,16 @@ public final class Sources {
     this.allowed = allowed & catalog.layout().allStores();
     this.acrossPatterns = acrossPatterns;
     masks = new long[outline.items()];
-    resolve(outline.root(), List.of());
+    Proven known = outline.proven;
+    boolean isKnown =
+        acrossPatterns
+            && known != null
+            && known.summary == catalog.summary()
+            && known.allowed == this.allowed;
+    resolve(outline.root(), List.of(), isKnown ? known : null);
+    if (acrossPatterns && !isKnown) {
+      outline.proven = new Proven(catalog.summary(), this.allowed, masks);
+    }
   }
 
   /** The mask of the stores that an item, or anything in it, may read. */
@@ -93,14 +107,15 @@ public final class Sources {
     return catalog.layout();
   }
 
-  private long resolve(Block block, List<Bound> outer) {
+  private long resolve(Block block, List<Bound> outer, @Nullable Proven known) {
     List<Item> patterns =
         block.items().stream().filter(item -> item.operation() instanceof Pattern).toList();
     for (Item item : patterns) {
-      masks[item.id()] = allowed & holders((Pattern) item.operation());
+      masks[item.id()] =
+          known != null ? known.masks[item.id()] : allowed & holders((Pattern) item.operation());
     }
     List<Bound> bounds = outer;
-    for (boolean changed = acrossPatterns; changed; ) {
+    for (boolean changed = acrossPatterns && known == null; changed; ) {
       bounds = new ArrayList<>(outer);
       for (Item item : patterns) {
         addBounds(item, bounds);
@@ -125,7 +140,7 @@ public final class Sources {
             default -> List.of();
           };
       for (Block nested : item.operation().blocks()) {
-        long stores = resolve(nested, inner);
+        long stores = resolve(nested, inner, known);
         // A walk between bound ends runs only its step; the builder looks at the rest when it must.
         if (!(item.operation() instanceof Operation.Walk walk)
             || nested == walk.step()
