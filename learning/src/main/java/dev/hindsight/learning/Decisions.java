@@ -32,6 +32,11 @@ final class Decisions {
     return changes == null ? null : changes.current(key);
   }
 
+  /** Whether any gateway has decided anything about a shape. */
+  boolean concern(String shape) {
+    return shapes.getIfPresent(shape) != null;
+  }
+
   synchronized List<Decision> all(String shape) {
     Changes changes = shapes.getIfPresent(shape);
     return changes == null ? List.of() : changes.all();

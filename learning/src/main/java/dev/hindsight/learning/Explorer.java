@@ -1,6 +1,7 @@
 package dev.hindsight.learning;
 
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
 import java.lang.management.ManagementFactory;
@@ -42,6 +43,10 @@ final class Explorer {
   private static final int WIDENING = 3;
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
+
+  /** On a copy a join finds its own order, so only a class that has cost this much is searched. */
+  private static final double LEAST_ON_COPY_MICROS = 50_000;
+
   private static final int FREE_MISSES = 3;
 
   /** After those, a cell does at least this many times the work of a search before its next. */
@@ -93,6 +98,9 @@ final class Explorer {
 
   /** Starts as many trials as there is room and budget for. */
   void advance() {
+    if (running >= width || purseMicros <= 0) {
+      return;
+    }
     long start = System.nanoTime();
     waiting.forEach(turns::catchUp);
     waiting.removeIf(cell -> !isDue(cell));
@@ -123,6 +131,8 @@ final class Explorer {
     Study study = cell.study;
     return study.queries >= LEAST_QUERIES
         && !study.panel.isEmpty()
+        && (!ShapeClass.isOnCopy(cell.shapeClass())
+            || study.microsSinceSearch >= LEAST_ON_COPY_MICROS)
         && (study.misses < FREE_MISSES || promise(cell) >= PATIENCE * study.lastSearchMicros)
         && !cell.selected().pinned();
   }

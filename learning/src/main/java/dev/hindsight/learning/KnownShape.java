@@ -6,7 +6,6 @@ import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.ShapeClass;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 
 /** A shape that this gateway has seen, with a cell for each class of its constants. */
 final class KnownShape {
@@ -21,6 +20,9 @@ final class KnownShape {
   /** Trials never send another endpoint a query that no user asked for. */
   final boolean isReplayable;
 
+  /** Whether it is forgotten with its query. */
+  final boolean isPassing;
+
   final Map<Long, Cell> cells = new ConcurrentHashMap<>();
 
   /** Owned by the learning thread. */
@@ -28,12 +30,11 @@ final class KnownShape {
 
   private volatile int weighedCells;
 
-  KnownShape(Shape shape) {
+  KnownShape(Shape shape, boolean isPassing) {
+    this.isPassing = isPassing;
     id = shape.id();
     outline = Outline.of(shape);
-    isReplayable =
-        IntStream.range(0, outline.items())
-            .noneMatch(item -> outline.describe(item).equals("SERVICE"));
+    isReplayable = !outline.callsService();
   }
 
   /** Whether it has gained cells since it was last weighed. */

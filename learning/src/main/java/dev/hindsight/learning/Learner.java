@@ -1,7 +1,5 @@
 package dev.hindsight.learning;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -46,9 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class Learner implements QueryRunner, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
 
-  /** Room for about 5,000 classes of ordinary shapes. The least used shapes go first. */
-  private static final long MAX_WEIGHT = 60_000;
-
   private static final long TICK_MILLIS = 250;
   private static final int TICKS_PER_FOLD = 8;
   private static final int LEAST_TICKS_PER_EXCHANGE = 2;
@@ -62,18 +57,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Background.threads("learning"));
   private final ExecutorService planning =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("planning-", 0).daemon().factory());
-  private final Cache<String, KnownShape> shapes =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_WEIGHT)
-          .<String, KnownShape>weigher((_, shape) -> shape.weigh())
-          .executor(Runnable::run)
-          .build();
   private final List<SampleBuffer> recorders = new CopyOnWriteArrayList<>();
 
   @SuppressWarnings("ThreadLocalUsage") // One for each learner, which lives as long as its threads.
   private final ThreadLocal<SampleBuffer> recorder = ThreadLocal.withInitial(this::newRecorder);
 
   private final Decisions decisions = new Decisions();
+  private final KnownShapes shapes = new KnownShapes(decisions, System::nanoTime);
   private final QueryEngine engine;
   private final LogClient log;
   private final Selector selector;
@@ -106,9 +96,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
         Math.clamp(
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
     peers = new PeerNews(network, gateways);
-    guard =
-        new Guard(
-            peers, shapes.policy()::getIfPresentQuietly, decisions, selector, laboratory, log);
+    guard = new Guard(peers, shapes::find, decisions, selector, laboratory, log);
     turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
     intake = new SampleIntake(log, decisions, explorer, guard);
@@ -139,6 +127,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   @Override
   public void run(Query query, ResultSink sink) {
     Cell cell = cellOf(query);
+    shapes.done(cell.shape);
     Selection selection = selector.select(cell, query.catalog());
     if (skipsHistory(query)) {
       runBaseline(query, selection, sink);
@@ -149,7 +138,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /** About how much CPU time the query will take, on all nodes. It plans a shape that is new. */
   public double predictedMicros(Query query) {
-    KnownShape shape = shapes.policy().getIfPresentQuietly(query.shape().id());
+    KnownShape shape = shapes.find(query.shape().id());
     Selection selection = shape == null ? null : shape.cellOf(query).selection.get();
     if (selection == null) {
       return FIRST_ESTIMATE_SHARE
@@ -163,6 +152,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
   public Map<String, Object> explain(Query query, boolean analyze) {
     Cell cell = cellOf(query);
+    shapes.done(cell.shape);
     Selection selected = selector.select(cell, query.catalog());
     boolean plain = skipsHistory(query);
     Selection selection =
@@ -195,7 +185,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /** The shapes that this gateway has run, busiest first. */
   public List<Map<String, Object>> shapes() {
-    return ask(() -> Reports.shapes(shapes.asMap().values(), decisions));
+    return ask(() -> Reports.shapes(shapes.all(), decisions));
   }
 
   /** One shape's traffic, classes, plans, evidence and changes of plan. */
@@ -226,10 +216,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** Searches for the best plans for about this long, and compares the ones in use with them. */
   public Map<String, Object> regret(int seconds) {
     return Fiber.await(
-        ask(
-            () ->
-                new BestPlanSearch(laboratory, selector, shapes.asMap().values(), seconds)
-                    .start()));
+        ask(() -> new BestPlanSearch(laboratory, selector, shapes.all(), seconds).start()));
   }
 
   /** Values by Prometheus name, a moment old. Names that end in {@code _total} are counters. */
@@ -257,15 +244,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
   }
 
   private Cell cellOf(Query query) {
-    KnownShape shape = shapes.get(query.shape().id(), _ -> new KnownShape(query.shape()));
-    if (shape.hasGrown()) {
-      shapes.asMap().replace(shape.id, shape, shape);
-    }
-    return shape.cellOf(query);
+    return shapes.of(query.shape()).cellOf(query);
   }
 
   private KnownShape known(String id) {
-    KnownShape shape = shapes.getIfPresent(id);
+    KnownShape shape = shapes.find(id);
     if (shape == null) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "this gateway has not run shape " + id);
     }
@@ -324,6 +307,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       observations.addAll(each.takeWhole());
       if (foldsToo) {
         each.takeFolds().forEach(fold -> observations.add(fold.observation()));
+        intake.takePassing(each.takePassing());
       }
     }
     intake.take(observations, System.nanoTime());
@@ -346,7 +330,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     values.put("hindsight_samples_waiting", counts.waiting());
     values.put("hindsight_trial_runs_total", laboratory.runs());
     values.put("hindsight_trial_work_seconds_total", laboratory.spentMicros() / 1e6);
-    values.put("hindsight_shapes", shapes.estimatedSize());
+    values.put("hindsight_shapes", shapes.size());
     intake.addMetrics(values);
     guard.addMetrics(values);
     return Collections.unmodifiableMap(values);

@@ -40,18 +40,15 @@ final class RunTotals {
   /** The sample of a single run, which may have been cut off. */
   static Sample whole(
       Sample.Kind kind, Cell cell, PreparedPlan plan, Query query, RunStats run, long nanos) {
+    return sample(kind, cell, plan, query, runs(run, nanos), Beliefs.observed(plan.choices(), run));
+  }
+
+  static Runs runs(RunStats run, long nanos) {
     double work = run.work().micros();
-    Runs runs =
-        run.finished()
-            ? new Runs(
-                1,
-                0,
-                run.stores(),
-                work,
-                Moments.of(log(work), 1),
-                Moments.of(log((double) nanos), 1))
-            : new Runs(1, 1, run.stores(), 0, Moments.NONE, Moments.NONE);
-    return sample(kind, cell, plan, query, runs, Beliefs.observed(plan.choices(), run));
+    return run.finished()
+        ? new Runs(
+            1, 0, run.stores(), work, Moments.of(log(work), 1), Moments.of(log((double) nanos), 1))
+        : new Runs(1, 1, run.stores(), 0, Moments.NONE, Moments.NONE);
   }
 
   /** The sample of a run that ended in an error. */

@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
@@ -18,6 +19,7 @@ final class SampleBuffer {
 
   private List<Observation> whole = new ArrayList<>();
   private IdentityHashMap<Selection, RunTotals> folds = new IdentityHashMap<>();
+  private Runs passing = Runs.NONE;
   private long produced;
   private long shed;
   private long shedWhole;
@@ -25,6 +27,10 @@ final class SampleBuffer {
   /** A run of the selected plan that finished. */
   synchronized void finished(
       Cell cell, Selection selection, Query query, RunStats run, long nanos) {
+    if (cell.shape.isPassing) {
+      pass(RunTotals.runs(run, nanos));
+      return;
+    }
     double micros = run.work().micros();
     boolean outlier = selection.forecast().isOutlier(micros);
     if ((outlier || cell.rare) && whole.size() < MAX_WHOLE / 2) {
@@ -50,6 +56,10 @@ final class SampleBuffer {
   }
 
   synchronized void whole(Observation observation) {
+    if (observation.cell().shape.isPassing) {
+      pass(observation.sample().runs());
+      return;
+    }
     produced++;
     if (whole.size() < MAX_WHOLE) {
       whole.add(observation);
@@ -71,6 +81,13 @@ final class SampleBuffer {
     return taken;
   }
 
+  /** The runs of all shapes that were not remembered. */
+  synchronized Runs takePassing() {
+    Runs taken = passing;
+    passing = Runs.NONE;
+    return taken;
+  }
+
   synchronized long produced() {
     return produced;
   }
@@ -81,5 +98,10 @@ final class SampleBuffer {
 
   synchronized long shedWhole() {
     return shedWhole;
+  }
+
+  private void pass(Runs run) {
+    produced++;
+    passing = passing.then(run);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 
 /** Takes the event loops' samples to the log, and keeps each cell's forecast up to date. */
 final class SampleIntake {
+  private static final String PASSING_SHAPES = "passing";
   private static final int RARE_QUERIES = 12;
   private static final long RARE_GAP_NANOS = 10_000_000_000L;
 
@@ -47,6 +48,14 @@ final class SampleIntake {
       forecast(cell);
       guard.onTraffic(cell, nowNanos);
       noteOwnChange(cell);
+    }
+  }
+
+  /** Logs the runs of shapes that were not remembered as those of one shape. */
+  void takePassing(Runs runs) {
+    if (runs.count() > 0) {
+      log.append(new Sample(Sample.Kind.FOLDED, PASSING_SHAPES, 0, "", 0, runs, List.of()));
+      workMicros += runs.work();
     }
   }
 

@@ -202,7 +202,7 @@ class DecidingTest {
   private void prepare() {
     query =
         stores.query(Queries.parse("PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }", null));
-    KnownShape shape = new KnownShape(query.shape());
+    KnownShape shape = new KnownShape(query.shape(), false);
     shapes.put(shape.id, shape);
     cell = shape.cellOf(query);
     cheap = cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG));

@@ -276,13 +276,15 @@ class LearnerTest {
   }
 
   @Test
-  void aFloodOfOneOffShapesIsNotAllRemembered() {
-    for (int shape = 0; shape < 12_000; shape++) {
+  void aFloodOfOneOffShapesIsCountedAndNotRemembered() {
+    planner();
+    for (int shape = 0; shape < 2_000; shape++) {
       run(learner, "SELECT * { ?s <urn:x:once" + shape + "> ?o }", false);
     }
 
-    until(() -> metric("samples_produced") >= 12_000);
-    assertTrue(learner.metrics().get("hindsight_shapes").longValue() < 9_000);
+    until(() -> metric("samples_logged") == 2_000);
+    assertEquals(2_000, metric("samples_produced"));
+    assertTrue(learner.metrics().get("hindsight_shapes").longValue() < 2 * KnownShapes.BURST);
   }
 
   /** Runs queries, checking each, until a plan has won its trials. */
