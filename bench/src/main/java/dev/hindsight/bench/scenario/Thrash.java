@@ -131,6 +131,10 @@ public final class Thrash {
         !Rise.isShown(rest.of("plans_adopted"), control.of("plans_adopted"), 0.5),
         "the gateways counted %.0f adoptions in the calm stretch, and %.0f from the first pause on"
             .formatted(control.of("plans_adopted"), rest.of("plans_adopted")));
+    targets.judge(
+        rest.of("copy_builds") <= control.of("copy_builds"),
+        "the gateways built %.0f serving copies in the calm stretch, and %.0f from the first pause on"
+            .formatted(control.of("copy_builds"), rest.of("copy_builds")));
     judgeReplansInTrouble(bySecond, targets);
     // A rise that outlasts the pauses would lift the calm rate, and shows only against the first
     // seconds.
