@@ -9,6 +9,9 @@ public final class TermTable implements Terms {
   /** With more, clearing takes long, and would keep much memory that nothing accounts for. */
   private static final int MAX_CLEARED_TERMS = 1 << 18;
 
+  /** Finding one term's bucket costs about as much as clearing so many in a row. */
+  private static final int CLEARED_PER_TERM = 32;
+
   public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
 
   private byte[] arena = new byte[1024];
@@ -37,6 +40,22 @@ public final class TermTable implements Terms {
       grow();
     }
     return id;
+  }
+
+  /**
+   * Grows now, if so many more terms and bytes would make it. That takes long for a large table.
+   */
+  public void makeRoom(int terms, int bytes) {
+    if (bytes > arena.length - ends[size]) {
+      arena = Arrays.copyOf(arena, Encoder.grownLength(arena.length, (long) ends[size] + bytes));
+    }
+    while (size + terms + 1 >= ends.length) {
+      grow();
+    }
+  }
+
+  public boolean hasRoom(int terms, int bytes) {
+    return bytes <= arena.length - ends[size] && size + terms + 1 < ends.length;
   }
 
   /** The id of a term, or {@link #UNBOUND} if it was never interned. */
@@ -70,6 +89,10 @@ public final class TermTable implements Terms {
       ends = new int[32];
       hashes = new long[32];
       buckets = new int[64];
+      size = 0;
+    }
+    if (kept == 0 && size > buckets.length / CLEARED_PER_TERM) {
+      Arrays.fill(buckets, UNBOUND);
       size = 0;
     }
     int mask = buckets.length - 1;

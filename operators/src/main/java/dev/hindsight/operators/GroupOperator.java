@@ -48,6 +48,8 @@ final class GroupOperator implements Operator {
     private final Accumulator[] accumulators = new Accumulator[factories.size()];
     private TupleSet groups = new TupleSet(keys.length);
     private long reservedBytes;
+    private long rowsTaken;
+    private boolean shrinks = true;
     private @Nullable SpilledGroups spilled;
 
     Groups(Run run) {
@@ -71,23 +73,32 @@ final class GroupOperator implements Operator {
       for (Accumulator accumulator : accumulators) {
         accumulator.addAll(run, batch.columns(), numbers);
       }
+      rowsTaken += batch.size();
       long bytes = JoinTable.bytes(keys.length, groups.size());
       for (Accumulator accumulator : accumulators) {
         bytes += accumulator.bytesUsed();
       }
       run.reserve(bytes - reservedBytes);
       reservedBytes = bytes;
-      if (spills && run.shouldSpill(bytes)) {
+      if (!shrinks || (spills && run.shouldSpill(bytes))) {
         giveUpIds();
       }
       return true;
+    }
+
+    /** Where rows hardly repeat, a large table only costs cache misses and pauses. */
+    @Override
+    public boolean gathers() {
+      return shrinks;
     }
 
     @Override
     public void giveUpIds() {
       if (groups.size() > 0) {
         spilled = spilled == null ? new SpilledGroups(run, keys, aggregates) : spilled;
-        spilled.add(groups, accumulators);
+        long records = spilled.add(groups, accumulators);
+        shrinks &= 2 * records < rowsTaken * Math.max(1, accumulators.length);
+        rowsTaken = 0;
         groups = new TupleSet(keys.length);
         Arrays.setAll(accumulators, i -> factories.get(i).get());
         run.release(reservedBytes);

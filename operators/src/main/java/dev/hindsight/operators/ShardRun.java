@@ -8,6 +8,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ public abstract class ShardRun extends Run implements Terms {
   public static final int MIN_WARMED = 3;
 
   private static final int NEIGHBOURS = 2;
+
+  /** About the most that one page of a store's rows brings. */
+  private static final int PAGE_TERMS = 1 << 16;
+
+  private static final int PAGE_BYTES = 2 << 20;
   private static final int PROBE_EFFORT = 8;
   private static final int ANNOUNCEMENT_GROWTH = 2;
 
@@ -102,6 +108,19 @@ public abstract class ShardRun extends Run implements Terms {
   protected final void forgetStrangers() {
     if (strangers != null) {
       strangers.truncate(0);
+    }
+  }
+
+  /** Grows a large table of the terms that the view lacks on another thread, before it must. */
+  protected final void prepareForStrangers() {
+    TermTable table = strangers;
+    if (table != null && table.size() > 2 * PAGE_TERMS && !table.hasRoom(PAGE_TERMS, PAGE_BYTES)) {
+      Fiber.inOneGo(
+          table.size(),
+          () -> {
+            table.makeRoom(PAGE_TERMS, PAGE_BYTES);
+            return table;
+          });
     }
   }
 

@@ -16,6 +16,8 @@ final class Chunk {
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
   private static final int DIGIT_BYTES = 5;
   private static final int LENGTH_BITS = 3;
+  private static final int WARMED = 64;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int INDEX_BYTES_PER_RECORD = 20;
 
   /** Records that agree on the first {@code depth} bytes of their keys. */
@@ -27,6 +29,10 @@ final class Chunk {
   private int[] bounds = new int[64];
 
   private int size;
+
+  /** Keeps the compiler from dropping the reads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   void add(byte[][] record) {
     if (2 * size == bounds.length) {
@@ -62,7 +68,24 @@ final class Chunk {
       refine(order, unsorted.pop(), unsorted);
     }
     int[] next = {0};
-    return () -> next[0] == order.length ? null : record(numberIn(order[next[0]++]));
+    return () -> {
+      if (next[0] % WARMED == 0) {
+        warm(order, next[0], Math.min(order.length, next[0] + WARMED));
+      }
+      return next[0] == order.length ? null : record(numberIn(order[next[0]++]));
+    };
+  }
+
+  /** Records in order lie scattered. Touched side by side, their cache misses overlap. */
+  private void warm(long[] order, int from, int to) {
+    byte[] array = bytes.array();
+    for (int at = from; at < to; at++) {
+      touched += bounds[2 * numberIn(order[at])];
+    }
+    for (int at = from; at < to; at++) {
+      int start = bounds[2 * numberIn(order[at])];
+      touched += array[start] + array[Math.min(bytes.size() - 1, start + CACHE_LINE_BYTES)];
+    }
   }
 
   private void refine(long[] order, Range range, Deque<Range> unsorted) {

@@ -37,6 +37,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** A result that streams forgets its terms each time that they take this much. */
   private static final long FORGET_BYTES = 8 << 20;
 
+  /** The same while operators remember nothing. So few stay in the processor's cache. */
+  private static final long FORGET_TERMS_BYTES = 512 << 10;
+
   private static final int CROWDED_PAGE_ROWS = 2048;
 
   /** More would wait at a replica for so long that it seemed dead. */
@@ -186,9 +189,12 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   @Override
   public void forgetTermsIfMany() {
-    if (readyToForget(Math.min(FORGET_BYTES, spillBytes() / 2))) {
+    long worthwhile = bytesHeld() == termBytes() ? FORGET_TERMS_BYTES : FORGET_BYTES;
+    if (readyToForget(Math.min(worthwhile, spillBytes() / 2))) {
       forgetStrangers();
       forgetAll();
+    } else if (bytesHeld() > FORGET_BYTES) {
+      prepareForStrangers();
     }
   }
 
