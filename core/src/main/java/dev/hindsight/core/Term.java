@@ -175,6 +175,9 @@ public final class Term implements Comparable<Term> {
   }
 
   private static String conventionalCase(String tag) {
+    if (tag.indexOf('-') < 0) {
+      return tag.toLowerCase(Locale.ROOT);
+    }
     String[] parts = tag.toLowerCase(Locale.ROOT).split("-", -1);
     for (int i = 1; i < parts.length && parts[i - 1].length() > 1; i++) {
       if (parts[i].length() == 2) {

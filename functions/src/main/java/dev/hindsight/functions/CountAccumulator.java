@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** COUNT, which never reads a variable's term. */
 final class CountAccumulator implements Accumulator {
   private final @Nullable Formula argument;
+
+  /** The ids of the counts that many groups share, once they have been looked up. */
+  private final int[] smallIds = new int[64];
+
   private long[] counts = new long[8];
 
   /** With no argument, every row counts. */
@@ -21,7 +25,7 @@ final class CountAccumulator implements Accumulator {
     if (group >= counts.length) {
       counts = Arrays.copyOf(counts, 2 * group);
     }
-    if (argument == null || argument.id(Row.of(scope, columns, row)) != Terms.UNBOUND) {
+    if (argument == null || argument.id(scope, columns, row) != Terms.UNBOUND) {
       counts[group]++;
     }
   }
@@ -39,7 +43,14 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public int result(Scope scope, int group) {
-    return scope.terms().intern(Term.integer(group < counts.length ? counts[group] : 0));
+    long count = group < counts.length ? counts[group] : 0;
+    if (count >= smallIds.length) {
+      return scope.terms().intern(Term.integer(count));
+    }
+    if (smallIds[(int) count] == Terms.UNBOUND) {
+      smallIds[(int) count] = scope.terms().intern(Term.integer(count));
+    }
+    return smallIds[(int) count];
   }
 
   @Override

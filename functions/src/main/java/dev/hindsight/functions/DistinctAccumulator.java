@@ -3,7 +3,6 @@ package dev.hindsight.functions;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -41,10 +40,9 @@ final class DistinctAccumulator implements Accumulator {
 
   @Override
   public void add(Scope scope, int[][] columns, int row, int group) {
-    Row values = Row.of(scope, columns, row);
     key[0] = group + 1;
     for (int i = 1; i < key.length; i++) {
-      key[i] = arguments.get(i - 1).id(values);
+      key[i] = arguments.get(i - 1).id(scope, columns, row);
     }
     int last = key.length - 1;
     // With no argument there is only the group, and it stays whole.
@@ -73,7 +71,11 @@ final class DistinctAccumulator implements Accumulator {
         System.arraycopy(source, from, table, at, key.length);
         return at;
       }
-      if (Arrays.equals(table, at, at + key.length, source, from, from + key.length)) {
+      int differences = 0;
+      for (int i = 0; i < key.length; i++) {
+        differences |= table[at + i] ^ source[from + i];
+      }
+      if (differences == 0) {
         return at;
       }
     }

@@ -34,9 +34,7 @@ public interface Evaluator {
 
       @Override
       public int value(Scope scope, int[][] columns, int row) {
-        return formula instanceof Formula.Column(int slot)
-            ? Row.id(columns, slot, row)
-            : formula.id(Row.of(scope, columns, row));
+        return formula.id(scope, columns, row);
       }
 
       @Override

@@ -13,6 +13,10 @@ interface Formula {
     return term == null ? Terms.UNBOUND : row.scope().terms().intern(term);
   }
 
+  default int id(Scope scope, int[][] columns, int row) {
+    return id(Row.of(scope, columns, row));
+  }
+
   /** The effective boolean value. */
   default @Nullable Boolean truth(Row row) {
     Term term = term(row);
@@ -54,6 +58,11 @@ interface Formula {
     @Override
     public int id(Row row) {
       return row.id(slot);
+    }
+
+    @Override
+    public int id(Scope scope, int[][] columns, int row) {
+      return Row.id(columns, slot, row);
     }
 
     @Override

@@ -28,10 +28,22 @@ record ClosureOperator(Plan.Closure plan, Operator step) implements Operator {
             0,
             sink,
             (output, nodes, count) -> graph.bind(output, node(plan.end()), nodes, count));
-    for (int row = 0; row < starts.length; row++) {
-      int reached = graph.walk(run, starts[row], plan.reflexive(), plan.transitive());
-      run.passed(reached);
+    int[][] ends = plan.carried().length == 0 ? input.columns(node(plan.end())) : null;
+    for (int row = 0, reached = 0; row < starts.length; row++) {
+      if (row == 0 || starts[row] != starts[row - 1]) {
+        reached = graph.walk(run, starts[row], plan.reflexive(), plan.transitive());
+        run.passed(reached);
+      }
       int wanted = input.value(plan.end(), row);
+      if (wanted != Terms.UNBOUND && ends != null) {
+        int end = graph.nodes.find(ends, row);
+        run.spend(1);
+        if (end >= 0 && graph.visited[end] == graph.walks && !pairs.add(row, end)) {
+          return false;
+        }
+        continue;
+      }
+      run.spend(reached);
       for (int i = 0; i < reached; i++) {
         int node = graph.queue[i];
         if ((wanted == Terms.UNBOUND || wanted == graph.nodes.column(0)[node])

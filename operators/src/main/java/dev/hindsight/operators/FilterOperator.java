@@ -27,23 +27,35 @@ final class FilterOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    if (!remembers || input.size() < MIN_ROWS_TO_REMEMBER) {
-      return input.where(row -> test(run, input, row)).pushTo(sink);
+    int[] ids = remembers && input.size() >= MIN_ROWS_TO_REMEMBER ? input.column(slots[0]) : null;
+    int[] kept = new int[input.size()];
+    int count = ids == null ? testEach(run, input, kept) : testUnknown(run, input, ids, kept);
+    return (count == kept.length ? input : input.select(kept, count)).pushTo(sink);
+  }
+
+  private int testEach(Run run, Batch input, int[] kept) {
+    int count = 0;
+    for (int row = 0; row < kept.length; row++) {
+      kept[count] = row;
+      count += test(run, input, row) ? 1 : 0;
     }
-    int[] ids = input.columns(slots)[0];
+    return count;
+  }
+
+  private int testUnknown(Run run, Batch input, int[] ids, int[] kept) {
     Outcomes known =
         run.local(this, () -> new Outcomes(new int[REMEMBERED], new boolean[REMEMBERED]));
-    return input
-        .where(
-            row -> {
-              int place = ids[row] & (REMEMBERED - 1);
-              if (known.ids[place] != ids[row] || ids[row] == Terms.UNBOUND) {
-                known.passes[place] = test(run, input, row);
-                known.ids[place] = ids[row];
-              }
-              return known.passes[place];
-            })
-        .pushTo(sink);
+    int count = 0;
+    for (int row = 0; row < kept.length; row++) {
+      int place = ids[row] & (REMEMBERED - 1);
+      if (known.ids[place] != ids[row] || ids[row] == Terms.UNBOUND) {
+        known.passes[place] = test(run, input, row);
+        known.ids[place] = ids[row];
+      }
+      kept[count] = row;
+      count += known.passes[place] ? 1 : 0;
+    }
+    return count;
   }
 
   private boolean test(Run run, Batch input, int row) {

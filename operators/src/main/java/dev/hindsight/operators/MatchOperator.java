@@ -95,10 +95,24 @@ final class MatchOperator implements Operator {
     boolean guessed = false;
     // The matches of the last row, while all of them are at hand.
     int last = Integer.MAX_VALUE;
+    boolean inStretches = !named && run.readsStretches() && matches.takesStretches();
     int row = 0;
     for (; row < input.size(); row++) {
       if (row % ShardView.Cursor.PREPARED == 0) {
-        prepare(cursor, input, ids, row);
+        prepare(run, cursor, input, ids, row);
+      }
+      ShardView.Stretch stretch =
+          inStretches && prepares(input, row - row % ShardView.Cursor.PREPARED)
+              ? cursor.stretch(
+                  row, most == 1, (int) Math.min(matches.room() - 1, allowed - expected))
+              : null;
+      if (stretch != null) {
+        matches.read(stretch);
+        expected += stretch.mostMatches();
+        last = Integer.MAX_VALUE;
+        row = stretch.endRow() - 1;
+        run.scanned(stretch);
+        continue;
       }
       if (!takeKeys(input, row, ids) && last < matches.room() && expected + last <= allowed) {
         matches.repeat(row, last);
@@ -192,10 +206,17 @@ final class MatchOperator implements Operator {
     };
   }
 
-  private void prepare(ShardView.Cursor cursor, Batch input, int[] ids, int from) {
-    int to = Math.min(input.size(), from + ShardView.Cursor.PREPARED);
-    if (slots[1] == NO_SLOT && to - from > 1) {
-      cursor.prepare(ids, column(input, 0), column(input, 2), from, to);
+  private boolean prepares(Batch input, int from) {
+    return slots[1] == NO_SLOT && input.size() - from > 1;
+  }
+
+  private void prepare(ShardRun run, ShardView.Cursor cursor, Batch input, int[] ids, int from) {
+    if (prepares(input, from)) {
+      cursor.prepare(ids, column(input, 0), column(input, 2), from, input.size());
+      run.willSeek(
+          column(input, slots[0] == NO_SLOT || column(input, 0) != null ? 0 : 2),
+          from,
+          input.size());
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Arrays;
  */
 final class Matches {
   private static final int LEAST_ROOM = 8;
+  private static final int GROWTH = 4;
 
   private final Batch input;
   private final int[] slots;
@@ -54,7 +55,7 @@ final class Matches {
     int first = count;
     for (int end = first + Math.min(most, room()); count < end; ) {
       if (count == origins.length) {
-        grow(count + 1);
+        grow(count + 1, GROWTH);
       }
       int limit = Math.min(end, origins.length);
       count += cursor.next(found[0], found[1], found[2], found[3], count, limit);
@@ -66,10 +67,34 @@ final class Matches {
     return count - first;
   }
 
+  /** Whether all that it needs of a match is the one end that the input lacks, if any. */
+  boolean takesStretches() {
+    return !repeatsVariable && !isPartlyGiven(0) && !isPartlyGiven(2);
+  }
+
+  private boolean isPartlyGiven(int place) {
+    return found[place] != null && input.column(slots[place]) != null;
+  }
+
+  /** There must be room. */
+  void read(ShardView.Stretch stretch) {
+    if (count + stretch.mostMatches() > origins.length) {
+      // The other rows will probably have as many.
+      long likely = (long) (count + stretch.mostMatches()) * input.size() / stretch.endRow();
+      grow(
+          (int) Math.min(mostRows, likely + (stretch.endRow() < input.size() ? likely / 4 : 0)), 2);
+    }
+    int first = count;
+    count = stretch.read(found[0] != null ? found[0] : found[2], origins, count);
+    for (int at = first; oneEach && at < count; at++) {
+      oneEach = origins[at] == at;
+    }
+  }
+
   /** Gives a row the last so many matches again. There must be room. */
   void repeat(int row, int last) {
     if (count + last > origins.length) {
-      grow(count + last);
+      grow(count + last, GROWTH);
     }
     for (int[] column : found) {
       if (column != null) {
@@ -111,8 +136,8 @@ final class Matches {
     }
   }
 
-  private void grow(int least) {
-    int capacity = Math.min(mostRows, Math.max(least, 4 * origins.length));
+  private void grow(int least, int factor) {
+    int capacity = Math.min(mostRows, Math.max(least, factor * origins.length));
     origins = Arrays.copyOf(origins, capacity);
     for (int place = 0; place < PLACES; place++) {
       if (found[place] != null) {

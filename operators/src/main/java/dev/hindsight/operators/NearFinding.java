@@ -10,6 +10,7 @@ final class NearFinding extends Finding {
   private final ShardRun run;
   private final ShardView.Cursor cursor;
   private final int[] ids;
+  private int preparedTo;
 
   NearFinding(
       ShardRun run, ShardView.Cursor cursor, MatchOperator pattern, int[][] keys, int scouts) {
@@ -19,17 +20,27 @@ final class NearFinding extends Finding {
     ids = pattern.constants(run);
     for (int first = 0, end; first < scouts; first = end) {
       end = endOfEqualKeys(first);
+      prepare(first);
       Arrays.fill(degrees, first, end, seek(first) ? cursor.estimate() : 0);
     }
   }
 
   @Override
   void draw(int[][] values) {
+    preparedTo = 0;
     for (int first = 0, end; first < degrees.length; first = end) {
       end = endOfEqualKeys(first);
+      prepare(first);
       if (degrees[first] > 0 && seek(first)) {
         spread(values, first, end);
       }
+    }
+  }
+
+  private void prepare(int scout) {
+    if (scout >= preparedTo && keys[1] == null && endOfEqualKeys(scout) < degrees.length) {
+      cursor.prepare(ids, keys[0], keys[2], scout, degrees.length);
+      preparedTo = scout + ShardView.Cursor.PREPARED;
     }
   }
 

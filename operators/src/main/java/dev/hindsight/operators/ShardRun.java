@@ -44,6 +44,8 @@ public abstract class ShardRun extends Run implements Terms {
   private int[] warmed = {};
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
+  private int hashedPredicate = UNBOUND;
+  private long predicateHash = Footprint.ANY;
   private long probes;
   private long entries;
 
@@ -200,10 +202,30 @@ public abstract class ShardRun extends Run implements Terms {
     spareCursor = cursor;
   }
 
+  /** Whether patterns of the default graph may pass over {@link #seek}. */
+  final boolean readsStretches() {
+    return defaultGraphs == null && !notesFootprint() && !announces();
+  }
+
+  private boolean notesFootprint() {
+    return footprint != null && !footprint.isTooLarge();
+  }
+
+  /** Says that some keys are about to be sought, whose terms a footprint needs. */
+  final void willSeek(int @Nullable [] keys, int from, int size) {
+    if (keys != null && notesFootprint()) {
+      readAhead(new int[][] {keys}, from, size);
+    }
+  }
+
   /** Positions a cursor, or returns false if nothing can match. */
   final boolean seek(ShardView.Cursor cursor, int[] ids, boolean named) {
     if (footprint != null && !footprint.isTooLarge()) {
-      footprint.add(hash(ids[0]), hash(ids[1]), ids[0] == UNBOUND ? hash(ids[2]) : Footprint.ANY);
+      if (ids[1] != hashedPredicate || ids[1] < 0) {
+        hashedPredicate = ids[1];
+        predicateHash = hash(ids[1]);
+      }
+      footprint.add(hash(ids[0]), predicateHash, ids[0] == UNBOUND ? hash(ids[2]) : Footprint.ANY);
     }
     return peek(cursor, ids, named);
   }
@@ -236,6 +258,12 @@ public abstract class ShardRun extends Run implements Terms {
 
   protected final ShardView view() {
     return view;
+  }
+
+  final void scanned(ShardView.Stretch stretch) {
+    probes += stretch.lookUps();
+    entries += stretch.entriesRead();
+    spend((long) PROBE_EFFORT * stretch.lookUps() + stretch.entriesRead());
   }
 
   final void scanned(int count) {

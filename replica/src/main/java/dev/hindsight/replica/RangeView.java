@@ -81,8 +81,8 @@ record RangeView(ShardView whole, Shard shard) implements ShardView {
 
     @Override
     public void prepare(
-        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {
-      all.prepare(pattern, subjects, objects, from, to);
+        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int size) {
+      all.prepare(pattern, subjects, objects, from, size);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.rdf.TermRules;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayDeque;
@@ -257,6 +258,27 @@ final class JenaParser extends SPARQLParser11 {
     }
   }
 
+  /**
+   * The tokenizer learns of the end by an exception, a few times. This one needs no stack trace.
+   */
+  private static final class TextReader extends FilterReader {
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It never leaves the tokenizer.
+    private static final IOException END = new IOException("the text has ended");
+
+    TextReader(String text) {
+      super(new StringReader(text));
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      if (count < 0) {
+        throw END;
+      }
+      return count;
+    }
+  }
+
   private static final class LimitedTokens extends SPARQLParser11TokenManager {
     private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
     private final Set<String> variables = new HashSet<>();
@@ -266,7 +288,7 @@ final class JenaParser extends SPARQLParser11 {
 
     LimitedTokens(String text) {
       // The stream grows its buffer in small steps, which is quadratic in a long literal.
-      super(new JavaCharStream(new StringReader(text), 1, 1, bufferLength(text)));
+      super(new JavaCharStream(new TextReader(text), 1, 1, bufferLength(text)));
       input_stream.setTabSize(1);
     }
 

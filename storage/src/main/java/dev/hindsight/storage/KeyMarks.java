@@ -17,10 +17,14 @@ final class KeyMarks {
     words = new int[(int) Math.min(MOST_WORDS, keys / KEYS_PER_WORD + 1)];
   }
 
-  /** Of a list, by the ids of its terms. It is the same for every layer. */
+  /** A list as one number, by the ids of its terms. */
+  static long name(int predicate, boolean backward, int key) {
+    return (long) (backward ? -predicate : predicate) << Integer.SIZE | key;
+  }
+
+  /** It is the same for every layer. */
   static long hash(int predicate, boolean backward, int key) {
-    long hash =
-        ((long) (backward ? -predicate : predicate) << Integer.SIZE | key) * 0x9E37_79B9_7F4A_7C15L;
+    long hash = name(predicate, backward, key) * 0x9E37_79B9_7F4A_7C15L;
     return (hash ^ hash >>> Integer.SIZE) * 0xD6E8_FEB8_6659_FD93L;
   }
 

@@ -48,11 +48,7 @@ final class ListChanges {
     levels = 0;
     for (int rest = candidates; rest != 0; rest &= rest - 1) {
       int level = Integer.numberOfTrailingZeros(rest);
-      boolean lacksObject =
-          subject != 0
-              && object != 0
-              && !stack.links[level].mayHaveList(object, KeyMarks.hash(predicate, true, object));
-      Layer.Rows found = lacksObject ? null : cursors.seek(level, subject, predicate, object);
+      Layer.Rows found = cursors.seek(level, subject, predicate, object);
       if (found != null) {
         levels |= 1 << level;
         count += found.remaining();

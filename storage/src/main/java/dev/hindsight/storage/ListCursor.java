@@ -15,7 +15,6 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   /** More are not worth sorting, since the reader may want only the first. */
   private static final int MOST_CHANGES = 2048;
 
-  private static final int FEW_KEYS = 8;
   private static final int ROWS_BETWEEN_PAUSES = 256;
 
   private final Stack stack;
@@ -25,20 +24,12 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   /** Whether some of the bottom segment's graphs may be hidden or cleared. */
   private final boolean testsGraphs;
 
+  private final PreparedLists lists;
   private Runnable pause = () -> {};
   private boolean byObject;
   private @Nullable StackCursor general;
   private @Nullable ListChanges changes;
   private int @Nullable [] unwanted;
-
-  // The lists that have been looked up, all of one predicate and direction.
-  private KeyRanges ranges = new KeyRanges(FEW_KEYS);
-  private int[] changedLevels = new int[FEW_KEYS];
-  private long[] hashes = new long[FEW_KEYS];
-  private int prepared;
-  private int predicate;
-  private boolean backward;
-  private Adjacency index;
 
   /** Whether the last seek went to the general cursor. */
   private boolean handedOver;
@@ -46,6 +37,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   // The list being read.
   private int entry;
   private int row;
+  private int endRow;
   private int lastValue;
   private int changeCount;
   private boolean started;
@@ -58,7 +50,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     this.bottom = bottom;
     this.readable = readable;
     testsGraphs = readable != null || stack.clearsAbove(0);
-    index = bottom.forward;
+    lists = new PreparedLists(stack, bottom, testsGraphs);
   }
 
   /** The best cursor for a stack. */
@@ -85,99 +77,49 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   @Override
   public void prepare(
-      int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {
-    if (to - from > changedLevels.length) {
-      ranges =
-          new KeyRanges(to - from > 4 * FEW_KEYS ? Math.max(PREPARED, to - from) : 4 * FEW_KEYS);
-      changedLevels = new int[ranges.keys.length];
-      hashes = new long[changedLevels.length];
-    }
-    boolean keyedByObject = subjects == null && pattern[0] == ShardView.ANY;
-    boolean valued = !keyedByObject && (objects != null || pattern[2] != ShardView.ANY);
-    int count = 0;
-    for (int at = from; at < to && pattern[1] > 0; at++) {
-      int object = objects == null ? pattern[2] : objects[at];
-      int key = keyedByObject ? object : subjects == null ? pattern[0] : subjects[at];
-      int value = valued ? object : 0;
-      if (key > 0 && (!valued || value > 0) && (count == 0 || !isEntry(count - 1, key, value))) {
-        ranges.keys[count] = key;
-        ranges.values[count++] = value;
-      }
-    }
-    lookUp(pattern[1], keyedByObject, count);
-  }
-
-  private boolean isEntry(int at, int key, int value) {
-    return ranges.keys[at] == key && ranges.values[at] == value;
-  }
-
-  private void lookUp(int wantedPredicate, boolean keyedByObject, int count) {
-    predicate = wantedPredicate;
-    backward = keyedByObject;
-    index = backward ? bottom.backward : bottom.forward;
-    prepared = count;
+      int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int size) {
+    lists.prepare(pattern, subjects, objects, from, size);
     entry = 0;
-    for (int at = 0; at < count; at++) {
-      changedLevels[at] = 0;
-      hashes[at] = KeyMarks.hash(predicate, backward, ranges.keys[at]);
-    }
-    for (int level = 1; level < stack.layers.length; level++) {
-      stack.links[level].markLists(ranges.keys, hashes, count, changedLevels, level);
-    }
-    int part = index.findPart(predicate);
-    if (part >= 0) {
-      ranges.find(index, index.parts[part], count, testsGraphs);
-    } else {
-      Arrays.fill(ranges.starts, 0, count, 0);
-      Arrays.fill(ranges.ends, 0, count, 0);
-    }
   }
 
   @Override
-  public void seekTriples(int subject, int wantedPredicate, int object, int @Nullable [] graphs) {
+  public ShardView.@Nullable Stretch stretch(int from, boolean oneEach, int mostMatches) {
+    return lists.stretch(from, oneEach, mostMatches);
+  }
+
+  @Override
+  public void seekTriples(int subject, int predicate, int object, int @Nullable [] graphs) {
     handedOver =
         graphs != null
-            || wantedPredicate == ShardView.ANY
+            || predicate == ShardView.ANY
             || (subject | object) == ShardView.ANY
-            || !seekList(subject, wantedPredicate, object);
+            || !seekList(subject, predicate, object);
     if (handedOver) {
-      general().seekTriples(subject, wantedPredicate, object, graphs);
+      general().seekTriples(subject, predicate, object, graphs);
     }
   }
 
   /** False if the list has too many changes. */
-  private boolean seekList(int subject, int wantedPredicate, int object) {
-    boolean keyedByObject = subject == ShardView.ANY;
-    int key = keyedByObject ? object : subject;
-    int value = keyedByObject ? 0 : object;
-    int at = wantedPredicate == predicate && keyedByObject == backward ? entry : prepared;
-    while (at < prepared && !isEntry(at, key, value)) {
-      at++;
-    }
-    if (at < prepared) {
-      entry = at;
-    } else {
-      ranges.keys[0] = key;
-      ranges.values[0] = value;
-      lookUp(wantedPredicate, keyedByObject, 1);
-    }
-    row = ranges.starts[entry];
+  private boolean seekList(int subject, int predicate, int object) {
+    entry = lists.entryOf(subject, predicate, object, entry);
+    row = lists.ranges.starts[entry];
+    endRow = lists.ranges.ends[entry];
     started = false;
     changeCount = 0;
-    return changedLevels[entry] == 0 || seekChanges(subject, object);
+    return lists.changedLevels[entry] == 0 || seekChanges(subject, object);
   }
 
   private boolean seekChanges(int subject, int object) {
     changes = changes == null ? new ListChanges(stack, readable, pause) : changes;
-    long count = changes.seek(changedLevels[entry], subject, predicate, object);
+    long count = changes.seek(lists.changedLevels[entry], subject, lists.predicate, object);
     changeCount = (int) count;
     return count <= MOST_CHANGES;
   }
 
   @Override
-  public void seekQuads(int subject, int wantedPredicate, int object, int @Nullable [] graphs) {
+  public void seekQuads(int subject, int predicate, int object, int @Nullable [] graphs) {
     handedOver = true;
-    general().seekQuads(subject, wantedPredicate, object, graphs);
+    general().seekQuads(subject, predicate, object, graphs);
   }
 
   private StackCursor general() {
@@ -202,23 +144,23 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     if (handedOver) {
       return general().next(subjects, predicates, objects, graphs, from, to);
     }
-    int[] keys = backward ? objects : subjects;
-    int[] values = backward ? subjects : objects;
+    int[] keys = lists.backward ? objects : subjects;
+    int[] values = lists.backward ? subjects : objects;
     int end;
-    if (!started && changeCount == 0 && !testsGraphs && ranges.ends[entry] - row <= 1) {
-      end = Math.min(to, from + ranges.ends[entry] - row);
+    if (!started && changeCount == 0 && !testsGraphs && endRow - row <= 1) {
+      end = Math.min(to, from + endRow - row);
       row += end - from;
       if (values != null && end > from) {
-        values[from] = ranges.firstValues[entry];
+        values[from] = lists.ranges.firstValues[entry];
       }
     } else {
       end = values == null ? from + (int) pass(to - from) : read(values, from, to);
     }
     if (keys != null) {
-      Arrays.fill(keys, from, end, ranges.keys[entry]);
+      Arrays.fill(keys, from, end, lists.ranges.keys[entry]);
     }
     if (predicates != null) {
-      Arrays.fill(predicates, from, end, predicate);
+      Arrays.fill(predicates, from, end, lists.predicate);
     }
     return end - from;
   }
@@ -240,7 +182,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
       if (changeCount > 0) {
         nextMentioned = 0;
         nextHeld = 0;
-        requireNonNull(changes).read(changeCount, backward, this);
+        requireNonNull(changes).read(changeCount, lists.backward, this);
       }
     }
   }
@@ -248,18 +190,17 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   /** Returns the index after the last value. */
   private int read(int[] into, int from, int to) {
     start();
-    int end = ranges.ends[entry];
     int at = from;
-    while (at < to && row < end) {
-      int count = Math.min(Math.min(to - at, end - row), ROWS_BETWEEN_PAUSES);
-      index.values.read(row, into, at, at + count);
+    while (at < to && row < endRow) {
+      int count = Math.min(Math.min(to - at, endRow - row), ROWS_BETWEEN_PAUSES);
+      lists.index.values.read(row, into, at, at + count);
       int kept = testsGraphs ? dropHidden(into, at, at + count) : at + count;
       row += count;
       kept = bottom.repeatsTriples ? dropRepeats(into, at, kept) : kept;
       at = changeCount > 0 ? dropMentioned(into, at, kept) : kept;
       pace(count);
     }
-    if (changeCount > 0 && row == end) {
+    if (changeCount > 0 && row == endRow) {
       ListChanges newer = requireNonNull(changes);
       int count = Math.min(to - at, newer.heldCount - nextHeld);
       System.arraycopy(newer.held, nextHeld, into, at, count);
@@ -287,20 +228,13 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   }
 
   private int graphOf(int ofRow) {
-    return bottom.graphOrdinals[index.tag(ofRow) >>> 1];
+    return bottom.graphOrdinals[lists.index.tag(ofRow) >>> 1];
   }
 
   /** The graphs of a triple lie side by side. */
   private int dropRepeats(int[] values, int from, int to) {
-    int kept = from;
-    int last = lastValue;
-    for (int at = from; at < to; at++) {
-      int value = values[at];
-      values[kept] = value;
-      kept += (last - value) >>> 31;
-      last = value;
-    }
-    lastValue = last;
+    int kept = PreparedLists.dropRepeats(values, from, to, lastValue);
+    lastValue = kept > from ? values[kept - 1] : lastValue;
     return kept;
   }
 
@@ -319,9 +253,8 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   @Override
   public boolean holds(int value, IntPredicate graphs) {
-    int end = ranges.ends[entry];
-    for (int at = index.values.lowerBound(ranges.starts[entry], end, value);
-        at < end && index.values.get(at) == value;
+    for (int at = lists.index.values.lowerBound(lists.ranges.starts[entry], endRow, value);
+        at < endRow && lists.index.values.get(at) == value;
         at++) {
       if (stack.shows(0, graphOf(at), readable) && graphs.test(graphOf(at))) {
         return true;
@@ -333,7 +266,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   @Override
   public long estimate() {
-    return handedOver ? general().estimate() : (long) ranges.ends[entry] - row + changeCount;
+    return handedOver ? general().estimate() : (long) endRow - row + changeCount;
   }
 
   @Override
@@ -343,7 +276,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
       return;
     }
     start();
-    int below = (int) Math.min(matches, ranges.ends[entry] - row);
+    int below = (int) Math.min(matches, endRow - row);
     row += below;
     if (changeCount > 0) {
       nextHeld = (int) Math.min(requireNonNull(changes).heldCount, nextHeld + matches - below);
@@ -352,12 +285,14 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
 
   @Override
   public long skipAll() {
-    if (!handedOver && !started && ranges.ends[entry] - row > ROWS_BETWEEN_PAUSES) {
+    if (!handedOver && !started && endRow - row > ROWS_BETWEEN_PAUSES) {
       // That one can count a long list without reading it.
       handedOver = true;
-      int key = ranges.keys[entry];
+      int key = lists.ranges.keys[entry];
+      int value = lists.ranges.values[entry];
       general()
-          .seekTriples(backward ? 0 : key, predicate, backward ? key : ranges.values[entry], null);
+          .seekTriples(
+              lists.backward ? value : key, lists.predicate, lists.backward ? key : value, null);
     }
     return handedOver ? general().skipAll() : pass(Long.MAX_VALUE);
   }

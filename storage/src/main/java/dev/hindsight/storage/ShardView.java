@@ -59,9 +59,28 @@ public interface ShardView extends AutoCloseable {
   @Override
   void close();
 
+  /** The matches of some neighbouring rows. It lasts until its cursor is next used. */
+  interface Stretch {
+    int endRow();
+
+    int mostMatches();
+
+    /**
+     * Writes each match's row, and the end that its pattern lacks, from an index on. Returns the
+     * index after the last.
+     */
+    int read(int @Nullable [] values, int[] rows, int from);
+
+    /** Once it is read: its rows, but for those that repeat the one before. */
+    int lookUps();
+
+    /** Likewise, the matches of those. */
+    int entriesRead();
+  }
+
   /** Reads the matches of a pattern into columns. */
   interface Cursor {
-    /** How many rows are best {@linkplain #prepare prepared} at a time. */
+    /** How many rows are {@linkplain #prepare prepared} at a time. */
     int PREPARED = 64;
 
     /**
@@ -77,14 +96,25 @@ public interface ShardView extends AutoCloseable {
     default void pauseWith(Runnable pause) {}
 
     /**
-     * Says that a pattern is about to be sought with some rows of one or two columns at its ends,
-     * in order. Looked up together they cost a fraction. It ends the last seek, and changes no
-     * result.
+     * Says that a pattern is about to be sought with the next {@link #PREPARED} rows of one or two
+     * columns at its ends, in order. Looked up together they cost a fraction. It ends the last
+     * seek, and changes no result.
      *
      * @param pattern the subject, predicate and object, where there is no column for them
+     * @param size the number of rows in all
      */
     default void prepare(
-        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int to) {}
+        int[] pattern, int @Nullable [] subjects, int @Nullable [] objects, int from, int size) {}
+
+    /**
+     * Some prepared rows from one on, whose triples in every graph can be read at once. Null if
+     * that row must be sought. It ends the last seek.
+     *
+     * @param oneEach whether each row's first match is enough
+     */
+    default @Nullable Stretch stretch(int from, boolean oneEach, int mostMatches) {
+      return null;
+    }
 
     /**
      * Starts on the distinct triples that match in any of some graphs.

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,18 +66,30 @@ class ListCursorTest {
         Predicate<Term> readable = version % 4 == 0 ? graph -> !graph.equals(hidden) : null;
         try (ShardView view = store.view(version, readable)) {
           ShardView.Cursor cursor = view.cursor();
-          for (int ends = 1; ends <= 3; ends++) {
-            check(view, cursor, ends, readable == null ? _ -> true : readable);
+          for (int form = 0; form < 5; form++) {
+            check(view, cursor, form, readable == null ? _ -> true : readable);
           }
         }
       }
     }
   }
 
-  private void check(ShardView view, ShardView.Cursor cursor, int ends, Predicate<Term> readable) {
+  /** The forms are: by subject, by object, by both, and by both with either end a constant. */
+  private void check(ShardView view, ShardView.Cursor cursor, int form, Predicate<Term> readable) {
+    int ends = Math.min(3, form + 1);
     Quad some = quad();
     List<Quad> keys =
-        Stream.generate(() -> quad(some.predicate())).limit(random.nextInt(1, 70)).toList();
+        Stream.generate(() -> quad(some.predicate()))
+            .map(
+                it ->
+                    new Quad(
+                        (form == 3 ? some : it).subject(),
+                        it.predicate(),
+                        (form == 4 ? some : it).object(),
+                        it.graph()))
+            .flatMap(it -> Collections.nCopies(1 + random.nextInt(5) / 4, it).stream())
+            .limit(random.nextInt(1, 70))
+            .toList();
     int predicate = Quads.find(view, some.predicate());
     int[] subjects =
         keys.stream().mapToInt(it -> (ends & 1) == 0 ? 0 : idOf(view, it.subject())).toArray();
@@ -97,12 +111,30 @@ class ListCursorTest {
             .map(it -> new Quad(it.subject(), it.predicate(), it.object(), Quads.GRAPH))
             .collect(Collectors.groupingBy(keyOf, Collectors.toSet()));
     cursor.prepare(
-        new int[] {0, predicate, 0},
-        ends == 2 ? null : subjects,
-        ends == 1 ? null : objects,
+        new int[] {form == 3 ? subjects[0] : 0, predicate, form == 4 ? objects[0] : 0},
+        form == 1 || form == 3 ? null : subjects,
+        form == 0 || form == 4 ? null : objects,
         0,
         keys.size());
     for (int at = 0; at < keys.size(); at += 1 + random.nextInt(5) / 4) {
+      ShardView.Stretch stretch = random.nextInt(4) == 0 ? cursor.stretch(at, false, 60) : null;
+      if (stretch != null) {
+        int[] values = new int[stretch.mostMatches()];
+        int[] rows = new int[values.length];
+        int count = stretch.read(ends == 3 ? null : values, rows, 0);
+        for (int row = at, match = 0; row < stretch.endRow(); row++) {
+          List<Integer> found = new ArrayList<>();
+          for (; match < count && rows[match] == row; match++) {
+            found.add(values[match]);
+          }
+          assertEquals(
+              lists.getOrDefault(keyOf.apply(keys.get(row)), Set.of()).stream()
+                  .map(it -> ends == 3 ? 0 : idOf(view, ends == 1 ? it.object() : it.subject()))
+                  .sorted()
+                  .toList(),
+              found);
+        }
+      }
       Set<Quad> expected = lists.getOrDefault(keyOf.apply(keys.get(at)), Set.of());
       if ((subjects[at] | objects[at]) < 0 || (expected.size() > 1000 && at > 3)) {
         continue;

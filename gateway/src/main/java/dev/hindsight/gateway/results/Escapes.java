@@ -72,7 +72,7 @@ final class Escapes {
 
   /** Where the first character to escape is, or the end. */
   int next(byte[] text, int start, int end) {
-    int at = this == QUOTED ? pastPlainWords(text, start, end) : start;
+    int at = start;
     while (at < end && replacements[text[at] & 0xff] == null) {
       at++;
     }
@@ -106,24 +106,27 @@ final class Escapes {
     return replacement;
   }
 
-  /** Skips eight bytes at a time while none is a control character, a quote or a backslash. */
-  private static int pastPlainWords(byte[] text, int start, int end) {
-    if (end - start < Long.BYTES) {
-      return start;
-    }
-    int last = end - Long.BYTES;
-    for (int at = start; at < last; at += Long.BYTES) {
-      if (!isPlain((long) WORDS.get(text, at))) {
-        return at;
+  /**
+   * Copies eight bytes at a time while none is a control character, a quote or a backslash, and
+   * counts them. It may write up to seven more.
+   */
+  static int copyPlainWords(byte[] text, int start, int end, byte[] into, int to) {
+    int at = start;
+    for (; at < end && at <= text.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(text, at);
+      if (unplain(word) << (Byte.SIZE * Math.max(0, at + Long.BYTES - end)) != 0) {
+        break;
       }
+      WORDS.set(into, to + at - start, word);
     }
-    return isPlain((long) WORDS.get(text, last)) ? end : last;
+    return Math.min(at, end) - start;
   }
 
-  private static boolean isPlain(long word) {
+  /** The high bit of the first such byte, and perhaps of later ones. */
+  private static long unplain(long word) {
     // Subtracting borrows from a byte's high bit only if it is below the amount subtracted.
     long borrows =
         (word - ' ' * ONES) | ((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES);
-    return (borrows & ~word & HIGH_BITS) == 0;
+    return borrows & ~word & HIGH_BITS;
   }
 }

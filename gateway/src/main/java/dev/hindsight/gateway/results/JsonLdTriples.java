@@ -28,7 +28,7 @@ final class JsonLdTriples implements TripleWriter {
 
   private static Output identity(Output out, Slice term) {
     out.put(term.kind() == TermKind.BLANK ? "{\"@id\":\"_:" : "{\"@id\":\"");
-    return out.text(term, Escapes.QUOTED).put('"');
+    return out.quotedRest(term);
   }
 
   @Override

@@ -21,7 +21,13 @@ final class JsonSolutions implements SolutionWriter {
   /** Names of variables hold nothing that needs escaping. */
   private final byte[][] names;
 
+  // By variable: the kind of its last term, and its name with the opening for that kind.
+  private final TermKind[] kinds;
+  private final byte[][] openings;
+
   JsonSolutions(List<String> variables) {
+    kinds = new TermKind[variables.size()];
+    openings = new byte[kinds.length][];
     names = new byte[variables.size()][];
     Arrays.setAll(names, at -> Output.encode('"' + variables.get(at) + '"'));
   }
@@ -56,15 +62,25 @@ final class JsonSolutions implements SolutionWriter {
       Slice term = terms[at];
       if (term != null) {
         TermKind kind = term.kind();
-        (empty ? out : out.put(',')).put(names[at]).put(OPENINGS[kind.ordinal()]);
+        (empty ? out : out.put(',')).put(opening(at, kind));
         if (kind.isQualified()) {
           out.qualifier(term, Escapes.QUOTED).put(VALUE);
         }
-        out.text(term, Escapes.QUOTED).put('"').put('}');
+        out.quotedRest(term).put('}');
         empty = false;
       }
     }
     out.put('}');
+  }
+
+  private byte[] opening(int variable, TermKind kind) {
+    if (kinds[variable] != kind) {
+      kinds[variable] = kind;
+      byte[] rest = OPENINGS[kind.ordinal()];
+      openings[variable] = Arrays.copyOf(names[variable], names[variable].length + rest.length);
+      System.arraycopy(rest, 0, openings[variable], names[variable].length, rest.length);
+    }
+    return openings[variable];
   }
 
   @Override

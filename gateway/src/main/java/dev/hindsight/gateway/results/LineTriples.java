@@ -15,7 +15,7 @@ final class LineTriples implements TripleWriter {
   }
 
   static Output quoted(Output out, Slice term) {
-    return out.put('"').text(term, Escapes.QUOTED).put('"');
+    return out.put('"').quotedRest(term);
   }
 
   @Override

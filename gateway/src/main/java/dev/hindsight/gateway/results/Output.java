@@ -64,6 +64,20 @@ final class Output {
     return escaped(term.array(), term.textOffset(), term.end(), escapes);
   }
 
+  /**
+   * The rest of a string of JSON or N-Triples that is open: a term's text, and the closing quote.
+   */
+  Output quotedRest(Slice term) {
+    int start = term.textOffset();
+    reserve(term.end() - start + Long.BYTES);
+    int copied = Escapes.copyPlainWords(term.array(), start, term.end(), bytes, length);
+    length += copied;
+    return (start + copied == term.end()
+            ? this
+            : escaped(term.array(), start + copied, term.end(), Escapes.QUOTED))
+        .put('"');
+  }
+
   /** A term's language tag or datatype. */
   Output qualifier(Slice term, Escapes escapes) {
     return term.kind().isQualified()

@@ -3,7 +3,7 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the answer to a SELECT or an ASK. It keeps nothing between calls. */
+/** Writes the answer to a SELECT or an ASK. It keeps no row between calls. */
 interface SolutionWriter {
   void start(Output out);
 
