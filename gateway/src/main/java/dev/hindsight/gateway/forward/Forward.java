@@ -37,7 +37,7 @@ record Forward(
     }
   }
 
-  /** How a holder's reply goes on, after the number of queries that it has in hand. */
+  /** How a holder's reply begins. */
   enum Outcome {
     /** Followed by the version that was read, and the rows or the explanation. */
     ANSWERED,

@@ -210,12 +210,13 @@ public final class Forwarder {
         }
         tried.add(seat.holder);
         own.sent();
+        long sentNanos = System.nanoTime();
         Decoder in = ask(seat.holder, kind, call, forward);
-        Outcome outcome = Outcome.FAILED;
-        if (in != null) {
-          seat.holder.reported(in.natural());
-          outcome = in.oneOf(Outcome.values());
-        }
+        Outcome outcome = in == null ? Outcome.FAILED : in.oneOf(Outcome.values());
+        long nowNanos = System.nanoTime();
+        // A quick refusal must not attract more.
+        seat.holder.took(
+            outcome == Outcome.REFUSED ? Long.MAX_VALUE : nowNanos - sentNanos, nowNanos);
         outcomes.get(outcome.ordinal()).increment();
         switch (outcome) {
           case ANSWERED -> {

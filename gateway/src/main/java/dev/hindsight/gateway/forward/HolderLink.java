@@ -24,8 +24,13 @@ final class HolderLink {
   private static final long PING_MILLIS = 5_000;
   private static final long PING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** What it said of its load holds this long, so that one that was busy is tried again. */
-  private static final long NEWS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A longer time is the query's doing, or a pause that is soon over. */
+  private static final double MOST_NANOS = 100e6;
+
+  /** The latest time weighs at least this much in the mean, and all of it after a long gap. */
+  private static final double LEAST_WEIGHT = 1.0 / 16;
+
+  private static final double FORGOTTEN_NANOS = 5e9;
 
   private static final byte[] PING = Forward.Kind.PING.about(0).toBytes();
 
@@ -37,8 +42,8 @@ final class HolderLink {
   private boolean silent;
   private boolean pinging;
   private long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
-  private int load;
-  private long loadNanos = System.nanoTime();
+  private double meanNanos = 10e6;
+  private long timedNanos = System.nanoTime();
 
   HolderLink(String name, Network network) {
     this.name = name;
@@ -73,14 +78,20 @@ final class HolderLink {
     network.tell(name, Service.FORWARD, Forward.Kind.CANCEL.about(id).toBytes());
   }
 
-  /** Notes how many queries it says that it has in hand. */
-  void reported(int queries) {
-    load = queries;
-    loadNanos = System.nanoTime();
+  /** Notes how long a query took there. */
+  void took(long nanos, long nowNanos) {
+    double weight = Math.clamp((nowNanos - timedNanos) / FORGOTTEN_NANOS, LEAST_WEIGHT, 1);
+    meanNanos += weight * (Math.min((double) nanos, MOST_NANOS) - meanNanos);
+    timedNanos = nowNanos;
   }
 
-  int busyness(long nowNanos) {
-    return 2 * waits.size() + (nowNanos - loadNanos < NEWS_NANOS ? load : 0);
+  /** Its due share, relative to others. One that takes twice as long gets a quarter as many. */
+  double appeal() {
+    return 1 / (meanNanos * meanNanos);
+  }
+
+  int waiting() {
+    return waits.size();
   }
 
   /** If it is not, it is pinged now and then. */

@@ -79,10 +79,8 @@ public final class HolderService implements Network.Handler {
         });
   }
 
-  private Encoder reply(Outcome outcome) {
-    return new Encoder()
-        .number(running.size() + (long) backend.running().size())
-        .number(outcome.ordinal());
+  private static Encoder reply(Outcome outcome) {
+    return new Encoder().number(outcome.ordinal());
   }
 
   private final class Run {

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses holders for one event loop.
  *
- * <p>Of each group it uses the two nearest that are well, and knows only a few more, so connections
- * grow with the groups and not with the gateways. Gateways start at different places in a group's
- * list, which spreads them over all of it.
+ * <p>Of each group it uses the three nearest that are well, and knows only a few more, so
+ * connections grow with the groups and not with the gateways. Gateways start at different places in
+ * a group's list, which spreads them over all of it.
  */
 final class Holders {
-  private static final int USED = 2;
+  private static final int USED = 3;
   private static final int KNOWN = 4;
   private static final int KNOWN_LEAVERS = 2;
 
@@ -78,21 +78,22 @@ final class Holders {
     long nowNanos = System.nanoTime();
     Seat first = draw(covering, tried, null, nowNanos);
     Seat second = first == null ? null : draw(covering, tried, first.holder, nowNanos);
-    return first == null
-            || second == null
-            || first.holder.busyness(nowNanos) <= second.holder.busyness(nowNanos)
+    return first == null || second == null || first.holder.waiting() <= second.holder.waiting()
         ? first
         : second;
   }
 
-  /** Each group is as likely as it is large, which is how the planners reckon its load. */
+  /**
+   * Each group is as likely as it is large, which is how the planners reckon its load. Quick
+   * holders are likelier, since machines differ and so does what else they have to do.
+   */
   private @Nullable Seat draw(
       int[] covering, List<HolderLink> tried, @Nullable HolderLink drawn, long nowNanos) {
     Seat chosen = null;
-    int total = 0;
+    double total = 0;
     for (int number : covering) {
       Group group = groups.all().get(number);
-      int weight = group.holders().size() + group.leavers().size();
+      int size = group.holders().size() + group.leavers().size();
       int used = 0;
       for (int at = 0; at < seats[number].length && used < USED; at++) {
         Seat seat = seats[number][at];
@@ -101,8 +102,9 @@ final class Holders {
             && seat.holder.isAnswering(nowNanos)) {
           used++;
           if (seat.holder != drawn) {
+            double weight = size * seat.holder.appeal();
             total += weight;
-            chosen = ThreadLocalRandom.current().nextInt(total) < weight ? seat : chosen;
+            chosen = ThreadLocalRandom.current().nextDouble(total) < weight ? seat : chosen;
           }
         }
       }

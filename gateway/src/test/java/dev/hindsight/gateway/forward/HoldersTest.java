@@ -57,11 +57,11 @@ class HoldersTest implements Network {
   }
 
   @Test
-  void eachGatewayUsesTwoNearHoldersAndTogetherTheyUseAll() {
+  void eachGatewayUsesThreeNearHoldersAndTogetherTheyUseAll() {
     Set<String> all = new HashSet<>();
     for (int place = 0; place < 10; place++) {
       Set<String> own = chosen(at(place));
-      assertEquals(2, own.size());
+      assertEquals(3, own.size());
       all.addAll(own);
     }
     assertEquals(Set.copyOf(NAMES.subList(0, 10)), all);
@@ -73,6 +73,20 @@ class HoldersTest implements Network {
     HolderLink busy = holders.choose(GROUPS, COVERING, List.of()).holder;
     busy.send(new byte[0], 1000);
     assertFalse(chosen(holders).contains(busy.name));
+  }
+
+  @Test
+  void aSlowHolderGetsFewQueriesButEnoughToRecover() {
+    Holders holders = at(0);
+    HolderLink slow = holders.choose(GROUPS, COVERING, List.of()).holder;
+    slow.took(30_000_000, System.nanoTime() + 10_000_000_000L);
+
+    long share =
+        IntStream.range(0, 10_000)
+            .filter(_ -> holders.choose(GROUPS, COVERING, List.of()).holder == slow)
+            .count();
+
+    assertTrue(share > 300 && share < 800, share + " of 10,000, where a nineteenth is due");
   }
 
   @Test
