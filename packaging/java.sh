@@ -64,6 +64,18 @@ names_a_gateway() {
     grep '"roles":[^]]*"gateway"' >/dev/null
 }
 
+# A virtual machine can take 4 ms for each megabyte that is touched for the first time, and that must
+# not happen in the collector's pauses. So a gateway starts with, and keeps, a heap that is touched:
+# a quarter of the memory, but at most a gibibyte a core and three in all.
+touched_heap() {
+  local cores mebibytes percent
+  cores=$(nproc)
+  mebibytes=$(($(getconf _PHYS_PAGES) * $(getconf PAGESIZE) >> 20))
+  percent=$((100 * 1024 * (cores < 3 ? cores : 3) / mebibytes))
+  echo "-XX:InitialRAMPercentage=$((percent < 25 ? percent : 25)) -XX:MaxHeapFreeRatio=100" \
+    -XX:+AlwaysPreTouch
+}
+
 # run_hindsight LIB ARGUMENT...
 run_hindsight() {
   local lib=$1 tuning collector=-XX:+UseSerialGC
@@ -75,11 +87,10 @@ run_hindsight() {
       collector=-XX:+UseZGC
       if names_a_gateway "$@"; then
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
-        collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40 -XX:G1HeapRegionSize=8m"
-        collector+=" -XX:InitialRAMPercentage=25 -XX:MaxHeapFreeRatio=100"
-        collector+=" -XX:-ClassUnloadingWithConcurrentMark"
+        collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40"
+        collector+=" -XX:G1HeapRegionSize=8m -XX:-ClassUnloadingWithConcurrentMark"
         tuning=${tuning/Percentage=50/Percentage=30} # Its serving copy lies outside the heap.
-        if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages"; fi
+        if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi
       ;;
     bench) tuning=-XX:MaxRAMPercentage=25 collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=5" ;;
