@@ -57,8 +57,15 @@ What the rule needed besides:
 `hindsight faults --nodes 8 --faults crash-and-lost-ledger` puts gateways 20 ms from replicas, kills every process amid writes and wipes the members. Seed 2 made 12 rebuilds on d93c238 and seed 3 made 17 on 200a047.
 None of 27,990 acknowledged writes was lost, and no other promise was broken. On 89dfa10, one such rebuild lost four.
 
-Left open: a write that was never acknowledged can be seen by a query and then dropped. Only the third option closes that. And the names of all graphs and predicates travel in one command of 15 MiB,
-so a catalog between that and its limit of 40 MiB cannot be rebuilt.
+Left open: a write that was never acknowledged can be seen by a query and then dropped. Only the third option closes that.
+
+The fourth option was [built later](unstaged-writes.md), for busy gateways.
+
+## More names than a command holds
+
+All names travelled in one command of 15 MiB, so a catalog between that and its limit of 40 MiB could not be rebuilt. A larger command would have cost every member 32 MiB more of buffers.
+Several restores, each with some names, would let a crash between them leave a ledger that has the new layout and the old tokens, and passes its roll call.
+So the encoded restore travels in slices, which the state machine only collects until the last. These were reasoned out and not timed.
 
 ## Old answers from an empty ledger
 

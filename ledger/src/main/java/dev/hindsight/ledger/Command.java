@@ -91,6 +91,12 @@ public sealed interface Command {
    */
   record Amend(WriteId id, Change change) implements Command {}
 
+  /**
+   * Gives {@link Outcome.Done} if a majority of every shard but this one has reported applying its
+   * commits from one version through another, and else a refusal as {@code NOT_SETTLED}.
+   */
+  record Settled(int shard, long from, long through) implements Command {}
+
   /** Lets time pass, so that the floor rises. The leader sends one every ten seconds. */
   record Tick() implements Command {}
 

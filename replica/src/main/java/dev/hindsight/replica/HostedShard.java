@@ -214,7 +214,7 @@ final class HostedShard {
 
   private void maintain(LocalShard disk, Replica replica) {
     try {
-      disk.maintain(replica.state() == Replica.State.SERVING);
+      disk.maintain(replica.state() == Replica.State.SERVING, world.ledger());
     } catch (IOException | HindsightException failure) {
       LOG.warn("shard {} could not tidy its folder: {}", shard, failure.getMessage());
     }

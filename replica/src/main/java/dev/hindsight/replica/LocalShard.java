@@ -6,6 +6,9 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
@@ -36,6 +39,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private static final int ROUNDS_PER_LOG_SCRUB = 5;
 
   private final Path folder;
+  private final int shardId;
   private final PeerFiles peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
@@ -56,6 +60,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   LocalShard(Path folder, Shard shard, Network network) throws IOException {
 
     this.folder = folder;
+    shardId = shard.id();
     peers = new PeerFiles(network);
     shelf = new SegmentShelf(folder.resolve("loads"), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
@@ -288,7 +293,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
-  void maintain(boolean caughtUp) throws IOException {
+  void maintain(boolean caughtUp, LedgerClient ledger) throws IOException {
     try {
       store().scrub();
       readings.expire();
@@ -301,15 +306,34 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         shelf.sweep(this::flushLoads);
 
         if (++rounds % ROUNDS_PER_LOG_SCRUB == 0) {
-          if (!Fiber.await(log.trim(store().durableVersion()))) {
-            Fiber.await(log.trim(store().flush()));
-          }
+          trimLog(ledger);
           Fiber.await(log.scrub());
         }
       }
     } catch (HindsightException cause) {
       noteDamage(cause);
       throw cause;
+    }
+  }
+
+  /**
+   * A file stays while another shard has yet to apply one of its commits. If the ledger is lost
+   * meanwhile, only this file can tell a rebuild to finish that write.
+   */
+  private void trimLog(LedgerClient ledger) {
+    for (LogParts.Span span : Fiber.await(log.surplus())) {
+      if (span.newestVersion() <= store().durableVersion()
+          || span.newestVersion() <= store().flush()) {
+        ledger
+            .submitPatiently(
+                new Command.Settled(shardId, span.oldestVersion(), span.newestVersion()))
+            .thenAccept(
+                outcome -> {
+                  if (outcome instanceof Outcome.Done) {
+                    log.delete(span);
+                  }
+                });
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,12 @@ final class LogParts implements AutoCloseable {
   /** An entry and its encoding. */
   record Encoded(LogEntry entry, byte[] payload) {}
 
+  /** A file, and the first and last of the commits in it; 0 if it has none. */
+  record Span(long part, long oldestVersion, long newestVersion) {}
+
   private static final class Part {
     final long number;
+    long oldestVersion = Long.MAX_VALUE;
     long newestVersion;
     int indexedOffset = -INDEX_STEP_BYTES;
 
@@ -114,6 +119,7 @@ final class LogParts implements AutoCloseable {
           part.indexedOffset = offset;
         }
         lastVersion = link.version();
+        part.oldestVersion = Math.min(part.oldestVersion, lastVersion);
         part.newestVersion = Math.max(part.newestVersion, lastVersion);
       }
     }
@@ -147,28 +153,31 @@ final class LogParts implements AutoCloseable {
     }
   }
 
-  /**
-   * Deletes the oldest files while the log is over its size, unless they hold a staged batch.
-   *
-   * @return false if it had to stop at a commit above {@code durableVersion}
-   */
-  boolean trim(long durableVersion) throws IOException {
+  /** The oldest files, which take the log over its size, up to one that holds a staged batch. */
+  List<Span> surplus() {
     long bytes = parts.values().stream().mapToLong(stored -> stored.file().length()).sum();
-    while (parts.size() > MAX_PARTS || (parts.size() > 1 && bytes > KEPT_BYTES)) {
-      Stored oldest = parts.firstEntry().getValue();
-      long number = oldest.part().number;
-      if (oldest.part().newestVersion > durableVersion) {
-        return false;
-      }
-      if (partsOfStaged.containsValue(number)) {
+    List<Span> surplus = new ArrayList<>();
+    for (Stored stored : parts.values()) {
+      Part part = stored.part();
+      int left = parts.size() - surplus.size();
+      if (!(left > MAX_PARTS || (left > 1 && bytes > KEPT_BYTES))
+          || partsOfStaged.containsValue(part.number)) {
         break;
       }
-      bytes -= oldest.file().length();
-      parts.remove(number);
-      index.values().removeIf(position -> position.part() == number);
-      oldest.file().delete();
+      bytes -= stored.file().length();
+      surplus.add(
+          new Span(
+              part.number, Math.min(part.oldestVersion, part.newestVersion), part.newestVersion));
     }
-    return true;
+    return surplus;
+  }
+
+  void delete(long number) throws IOException {
+    Stored stored = parts.remove(number);
+    if (stored != null) {
+      index.values().removeIf(position -> position.part() == number);
+      stored.file().delete();
+    }
   }
 
   /** Checks that every file is in place, and reads the next one through. */

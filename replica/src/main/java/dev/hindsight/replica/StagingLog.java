@@ -160,9 +160,13 @@ final class StagingLog implements AutoCloseable {
     }
   }
 
-  /** See {@link LogParts#trim}. */
-  CompletableFuture<Boolean> trim(long durableVersion) {
-    return Blocking.call(thread, () -> parts.trim(durableVersion));
+  /** See {@link LogParts#surplus}. */
+  CompletableFuture<List<LogParts.Span>> surplus() {
+    return Blocking.call(thread, parts::surplus);
+  }
+
+  CompletableFuture<Void> delete(LogParts.Span span) {
+    return Blocking.run(thread, () -> parts.delete(span.part()));
   }
 
   /** Fails as {@code CORRUPT} on finding damage. */

@@ -9,6 +9,7 @@
  * <p>Invariants: commits apply in the ledger's order, with no gap. A replica acknowledges and
  * answers only after it has caught up to the start of its incarnation, but hands what it has to
  * peers at all times. A staged batch is dropped only when it has been applied or can never commit.
+ * The log keeps a commit until its other shards have applied it too.
  *
  * <h2>What a replica does when</h2>
  *

@@ -55,6 +55,8 @@ public final class Codec {
       }
       case Command.RestorePart(long nonce, int index, boolean last, byte[] bytes) ->
           out.number(12).fixed(nonce).number(index).bool(last).bytes(bytes);
+      case Command.Settled(int shard, long from, long through) ->
+          out.number(13).number(shard).number(from).number(through);
       case Command.Recall(String key) -> out.number(8).string(key);
     }
     return out;
@@ -75,6 +77,7 @@ public final class Codec {
       case 10 -> restore(List.of(), settings(in), in);
       case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
       case 12 -> new Command.RestorePart(in.fixed(), in.natural(), in.bool(), in.bytes());
+      case 13 -> new Command.Settled(in.natural(), in.number(), in.number());
       case 20 -> commit(in.bytes(), in);
 
       default -> throw Decoder.malformed("unknown ledger command");

@@ -102,6 +102,7 @@ public final class LedgerState {
       case Command.Applied(Command.Holder replica, long version) -> applied(replica, version);
       case Command.Restore restore -> restore(restore);
       case Command.RestorePart part -> restore(part);
+      case Command.Settled(int shard, long from, long through) -> settled(shard, from, through);
       case Command.Tick _ -> {
         settled.tick(catalog.version());
         yield DONE;
@@ -134,7 +135,7 @@ public final class LedgerState {
     return new Outcome.Duplicate(
         version,
         catalog.layout().shards().stream()
-            .filter(shard -> histories.get(shard.id()).isUnconfirmed(shard, version))
+            .filter(shard -> histories.get(shard.id()).isUnconfirmed(shard, version, version))
             .map(Shard::id)
             .toList());
   }
@@ -328,6 +329,18 @@ public final class LedgerState {
     history.applied(shard, replica.node(), version);
     unstaged.release(shard.id(), history.appliedByMajority(shard));
     return DONE;
+  }
+
+  private Outcome settled(int asker, long from, long through) {
+    return through > catalog.version()
+            || catalog.layout().shards().stream()
+                .anyMatch(
+                    shard ->
+                        shard.id() != asker
+                            && !shard.retired()
+                            && histories.get(shard.id()).isUnconfirmed(shard, from, through))
+        ? new Refused(Reason.NOT_SETTLED, "some shard has yet to apply one of those commits")
+        : DONE;
   }
 
   private Outcome restore(Command.RestorePart part) {

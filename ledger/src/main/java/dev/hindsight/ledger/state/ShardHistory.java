@@ -133,17 +133,19 @@ public final class ShardHistory {
   }
 
   /**
-   * Whether the version is a commit of this shard that no majority has reported applying. A dropped
-   * shard has none.
+   * Whether one of these versions is a commit of this shard that no majority has reported applying.
+   * A dropped shard has none.
    */
-  boolean isUnconfirmed(Shard shard, long version) {
-    if (shard.voters().isEmpty() || version > lastCommit() || version <= appliedByMajority(shard)) {
+  boolean isUnconfirmed(Shard shard, long from, long through) {
+    if (shard.voters().isEmpty()) {
       return false;
     }
-    return commits.reversed().stream()
-        .map(Commit::link)
-        .takeWhile(link -> link.version() >= version)
-        .anyMatch(link -> link.version() == version);
+    long least = Math.max(from, appliedByMajority(shard) + 1);
+    return least <= through
+        && commits.reversed().stream()
+            .map(Commit::link)
+            .takeWhile(link -> link.version() >= least)
+            .anyMatch(link -> link.version() <= through);
   }
 
   /** The replicas that last reported a commit which the ledger lacks. */
