@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,23 @@ public final class RolePlacement {
    */
   private static final int LEAST_FOR_STORE_MACHINES = 100;
 
+  /** More of one store's shards on a node would gather too much of a busy store's work there. */
+  private static final int MOST_TOGETHER = 4;
+
+  /** A node's shards come in at least this many runs, so that busy and idle stores mix. */
+  private static final int LEAST_RUNS = 3;
+
+  private static final int SET_APART = Integer.MAX_VALUE / 2;
+
+  /**
+   * How neighbouring shards share nodes. A query asks most shards of a store at once, and those on
+   * one node cost one packet. See journal/rounds.md.
+   *
+   * @param together how many in a row go to the same nodes
+   * @param fullLoad the load at which a node has its share
+   */
+  private record Packing(int together, int fullLoad) {}
+
   private final List<Slot> slots = new ArrayList<>();
   private final boolean packed;
 
@@ -98,14 +116,17 @@ public final class RolePlacement {
           .filter(
               slot ->
                   storeMachines > 0 ? !slot.roles.isEmpty() : !slot.roles.contains(Role.GATEWAY))
-          .forEach(slot -> slot.load = Integer.MAX_VALUE / 2);
+          .forEach(slot -> slot.load = SET_APART);
     }
     placement.spread(Role.PLANNER, or(topology.planners(), Math.min(3, room)));
     List<List<Slot>> cells = placement.cells(topology.cells());
+    Packing packing = placement.packing(topology);
     List<ClusterConfig.StoreConfig> stores = new ArrayList<>();
     for (String store : topology.stores()) {
       stores.add(
-          cells.isEmpty() ? placement.spread(store, topology) : inCells(store, topology, cells));
+          cells.isEmpty()
+              ? placement.spread(store, topology, packing)
+              : inCells(store, topology, cells));
     }
     List<NodeConfig> nodes = new ArrayList<>();
     for (Slot slot : placement.slots) {
@@ -136,10 +157,28 @@ public final class RolePlacement {
     return given == null ? otherwise : given;
   }
 
-  private ClusterConfig.StoreConfig spread(String store, Topology topology) {
+  private Packing packing(Topology topology) {
+    int copies =
+        topology.replicas() * topology.stores().stream().mapToInt(topology::shardsOf).sum();
+    int[] loads =
+        slots.stream().mapToInt(slot -> slot.load).filter(load -> load < SET_APART).toArray();
+    return !packed || loads.length == 0
+        ? new Packing(1, 0)
+        : new Packing(
+            Math.clamp(copies / loads.length / LEAST_RUNS, 1, MOST_TOGETHER),
+            Math.ceilDiv(copies + IntStream.of(loads).sum(), loads.length));
+  }
+
+  private ClusterConfig.StoreConfig spread(String store, Topology topology, Packing packing) {
     List<List<String>> shards = new ArrayList<>();
+    List<Slot> last = List.of();
     for (int shard = 0; shard < topology.shardsOf(store); shard++) {
-      shards.add(spread(Role.REPLICA, topology.replicas(), store, replicaPrefix(store, shard)));
+      List<Slot> kept =
+          shard % packing.together == 0
+              ? List.of()
+              : last.stream().filter(slot -> slot.load < packing.fullLoad).toList();
+      last = spread(Role.REPLICA, topology.replicas(), kept, store, replicaPrefix(store, shard));
+      shards.add(names(last));
     }
     return new ClusterConfig.StoreConfig(store, shards, List.of());
   }
@@ -201,19 +240,21 @@ public final class RolePlacement {
   }
 
   private void spread(Role role, int count) {
-    spread(role, count, role.toString(), role + "-");
+    spread(role, count, List.of(), role.toString(), role + "-");
   }
 
-  private List<String> spread(Role role, int count, String group, String namePrefix) {
+  private List<Slot> spread(
+      Role role, int count, List<Slot> first, String group, String namePrefix) {
     Usage.require(
         !packed || count <= slots.size(),
         "%d %ss need as many nodes, but there are only %d".formatted(count, role, slots.size()));
-    List<Slot> chosen = new ArrayList<>();
+    List<Slot> chosen = new ArrayList<>(first);
+    first.forEach(slot -> slot.take(role, group));
     while (chosen.size() < count) {
       Slot slot = packed ? best(slots, chosen, group) : fresh(namePrefix + (chosen.size() + 1));
       chosen.add(slot.take(role, group));
     }
-    return names(chosen);
+    return chosen;
   }
 
   private Slot fresh(String name) {

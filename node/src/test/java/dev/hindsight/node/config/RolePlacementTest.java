@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +67,23 @@ class RolePlacementTest {
         assertFalse(layout.shardsOn(replica).isEmpty(), replica + " of " + nodes);
       }
     }
+  }
+
+  @Test
+  void whereNodesHoldManyShardsAStoresNeighboursShareThemAndStayBalanced() {
+    ClusterConfig config =
+        place(new Topology(STORES, 27, Map.of(), 3, null, null, null, null, 0, List.of()), 29, 3);
+    for (ClusterConfig.StoreConfig store : config.stores()) {
+      assertTrue(Set.copyOf(store.shards()).size() <= 11, store.toString());
+      for (List<String> shard : store.shards()) {
+        assertEquals(3, shard.stream().map(name -> config.node(name).zone()).distinct().count());
+      }
+    }
+    IntSummaryStatistics held =
+        config.namesWith(Role.REPLICA).stream()
+            .mapToInt(name -> config.firstLayout().shardsOn(name).size())
+            .summaryStatistics();
+    assertTrue(held.getMax() - held.getMin() <= 3, held.toString());
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.hindsight.query.prune.SourceProofs;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -88,7 +89,9 @@ public final class QueryEngine {
 
   /** The work of all runs so far, by metric name. */
   public Map<String, Number> metrics() {
-    return totals.metrics();
+    Map<String, Number> all = new HashMap<>(totals.metrics());
+    all.put("hindsight_work_packets_total", federation.replicas().packets());
+    return all;
   }
 
   /** Runs a plan, and gives up once it has done {@code budgetMicros} of {@link Work}. */

@@ -69,6 +69,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final List<ShardCall> calls = new ArrayList<>();
   private @Nullable ListWatch watch;
   private @Nullable Sources sources;
+  private final List<ShardCall> unsent = new ArrayList<>();
   private Work ofDetours = Work.NONE;
   private double limitMicros;
 
@@ -160,7 +161,17 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   protected void breathe() {
     checkLimits();
+    sendRound();
     Fiber.breathe();
+  }
+
+  /** Requests wait for this, so that their replicas can be chosen together. */
+  private void sendRound() {
+    unsent.removeIf(ShardCall::isFinished);
+    if (!unsent.isEmpty()) {
+      ShardCall.start(unsent);
+      unsent.clear();
+    }
   }
 
   @Override
@@ -198,12 +209,13 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
-  /** Notes a call, to be closed with the run. */
+  /** Notes a call, to be sent with its round and closed with the run. */
   void opened(ShardCall call, Shard shard, long keyTerms) {
     if (calls.size() >= 256 && Integer.bitCount(calls.size()) == 1) {
       calls.removeIf(ShardCall::isFinished);
     }
     calls.add(call);
+    unsent.add(call);
     openCalls++;
     reads(shard);
     keys += keyTerms;
@@ -228,6 +240,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   /** Notes that the run needs a reply, whether or not it has come yet. */
   void needsReply() {
+    sendRound();
     rounds += sentSinceWait ? 1 : 0;
     sentSinceWait = false;
   }

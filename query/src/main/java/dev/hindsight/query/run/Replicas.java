@@ -2,7 +2,9 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,9 @@ final class Replicas {
   /** Differences below this are noise. */
   private static final double SLOW_FLOOR_NANOS = 400_000;
 
+  /** Saving a packet is worth a round trip that is this much longer, but not one to a far zone. */
+  private static final double PACKET_NANOS = 2_000_000;
+
   /** Each request earns this share of a hedge, up to a burst. */
   private static final double HEDGE_SHARE = 0.05;
 
@@ -69,6 +75,14 @@ final class Replicas {
   /** One loop's view of one node. */
   static final class Node {
     final String name;
+    final boolean isSelf;
+
+    /** Whether a packet leaves for it at the end of this turn of the loop. */
+    boolean hasPacket;
+
+    /** Scratch space of a {@link Round}. */
+    int votes;
+
     private final AtomicInteger inFlight = new AtomicInteger();
     private long heardNanos;
     private long failedNanos = System.nanoTime() - FAILED_NANOS;
@@ -81,7 +95,8 @@ final class Replicas {
      */
     private double typicalNanos;
 
-    Node(String name) {
+    Node(String name, boolean isSelf) {
+      this.isSelf = isSelf;
       this.name = name;
     }
 
@@ -131,6 +146,10 @@ final class Replicas {
   static final class Copies {
     private final Node[] nodes;
     private final int home;
+
+    /** So many of the first are equally near. */
+    private final int near;
+
     private int requests;
 
     /** The mask of copies that have long been much slower than another. */
@@ -141,7 +160,8 @@ final class Replicas {
     private long lateNanos = System.nanoTime() - MOST_CONGESTED_NANOS;
     private long congestedUntilNanos = lateNanos;
 
-    Copies(Node[] nodes, int home) {
+    Copies(Node[] nodes, int near, int home) {
+      this.near = near;
       this.nodes = nodes;
       this.home = home;
     }
@@ -225,6 +245,23 @@ final class Replicas {
       return best;
     }
 
+    /**
+     * The mask of the copies at home that are well, and not much farther, busier or slower than the
+     * one that was just chosen. A probe has no equal.
+     */
+    long asGoodAs(int best, long now) {
+      long mask = 1L << best;
+      if (requests % REQUESTS_PER_PROBE != 0) {
+        long most = Math.min(nodes[best].penalty(now), SLOW_PENALTY - 1) + LOYALTY;
+        double farthest = nodes[best].quickestNanos + PACKET_NANOS;
+        for (int i = 0; i < near; i++) {
+          boolean good = nodes[i].penalty(now) <= most && nodes[i].quickestNanos <= farthest;
+          mask |= good && (slow >>> i & 1) == 0 ? 1L << i : 0;
+        }
+      }
+      return mask;
+    }
+
     /** Whether this is a mirror, and a copy at home is silent but has not long been slow. */
     boolean standsIn(int copy, long now) {
       return copy >= home
@@ -254,13 +291,16 @@ final class Replicas {
     private final int preference;
     private final Map<String, Node> nodes = new HashMap<>();
     private @Nullable Copies[] byShard = new Copies[0];
+    private final List<Node> withPackets = new ArrayList<>();
+    private final LongAdder packets;
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
     /** Creeps toward the lower quartile of the time that requests wait, over all shards. */
     private double usualWaitNanos = STANDING_NANOS;
 
-    View(Network network, int preference) {
+    View(Network network, int preference, LongAdder packets) {
+      this.packets = packets;
       this.network = network;
       this.preference = preference;
     }
@@ -287,6 +327,27 @@ final class Replicas {
       copies.answered(waitNanos > LATE_NANOS + 8 * usualWaitNanos, node.heardNanos);
     }
 
+    /** Notes a request that is about to be sent. */
+    void sending(Node node, long now) {
+      node.sent(now);
+      if (node.isSelf || node.hasPacket) {
+        return;
+      }
+      packets.increment();
+      if (Fiber.currentLoop() instanceof SingleThreadEventLoop loop) {
+        if (withPackets.isEmpty()) {
+          loop.executeAfterEventLoopIteration(this::flushed);
+        }
+        withPackets.add(node);
+        node.hasPacket = true;
+      }
+    }
+
+    private void flushed() {
+      withPackets.forEach(node -> node.hasPacket = false);
+      withPackets.clear();
+    }
+
     /** A hedge that won was no waste, and costs nothing. */
     void returnHedge() {
       hedges++;
@@ -303,7 +364,11 @@ final class Replicas {
      */
     private List<String> nearest(List<String> copies, Shard shard) {
       List<String> sorted =
-          copies.stream().sorted(Comparator.comparingInt(network::distance)).toList();
+          copies.stream()
+              .sorted(
+                  Comparator.comparingInt(network::distance)
+                      .thenComparing(name -> !name.equals(network.self())))
+              .toList();
       return Stream.concat(
               sorted.stream().limit(NEAREST_COPIES),
               sorted.stream().filter(shard.voters()::contains))
@@ -325,21 +390,32 @@ final class Replicas {
           home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
       Collections.rotate(mirrors, preference);
       List<String> near = nearest(home, shard);
+      int least = network.distance(near.getFirst());
       return new Copies(
           Stream.concat(near.stream(), mirrors.stream())
               .limit(Long.SIZE - 1)
-              .map(name -> nodes.computeIfAbsent(name, Node::new))
+              .map(
+                  name ->
+                      nodes.computeIfAbsent(name, _ -> new Node(name, name.equals(network.self()))))
               .toArray(Node[]::new),
+          (int) near.stream().filter(name -> network.distance(name) == least).count(),
           near.size());
     }
   }
+
+  private final LongAdder packets = new LongAdder();
 
   @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
   private final ThreadLocal<View> views;
 
   Replicas(Network network) {
     AtomicInteger next = new AtomicInteger(network.self().hashCode() & 0xFFFF);
-    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement()));
+    views = ThreadLocal.withInitial(() -> new View(network, next.getAndIncrement(), packets));
+  }
+
+  /** How many times requests have left for another node, counting once those that left together. */
+  long packets() {
+    return packets.sum();
   }
 
   View view() {

@@ -67,7 +67,7 @@ final class ShardCall {
   private final Replicas.Copies copies;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
-  private final long startNanos;
+  private long startNanos;
   private long wantedNanos;
   private long sentNanos;
   private long tried;
@@ -110,14 +110,25 @@ final class ShardCall {
       }
     }
     refuseIfSwamped(0, now);
-    if (timing) {
-      copies.asked(now);
-    }
-    startNanos = now;
-    wantedNanos = now;
     run.opened(this, shard, keyTerms);
     run.requested();
-    askAnother(now);
+  }
+
+  /** Sends the first requests of calls that were made together. */
+  static void start(List<ShardCall> calls) {
+    long now = System.nanoTime();
+    // A long query's requests are worth spreading over the replicas' cores.
+    int[] choices =
+        Fiber.isLong() ? null : Round.choose(calls.stream().map(call -> call.copies).toList(), now);
+    for (int i = 0; i < calls.size(); i++) {
+      ShardCall call = calls.get(i);
+      if (call.timing) {
+        call.copies.asked(now);
+      }
+      call.startNanos = now;
+      call.wantedNanos = now;
+      call.ask(choices == null ? call.copies.best(0, now) : choices[i], now);
+    }
   }
 
   Shard shard() {
@@ -357,19 +368,23 @@ final class ShardCall {
   private boolean askAnother(long now) {
     int best = copies.best(tried, now);
     if (best >= 0) {
-      if (copies.standsIn(best, now)) {
-        run.disturbed();
-      }
-      tried |= 1L << best;
-      send(best, true, request, now);
+      ask(best, now);
     }
     return best >= 0;
+  }
+
+  private void ask(int copy, long now) {
+    if (copies.standsIn(copy, now)) {
+      run.disturbed();
+    }
+    tried |= 1L << copy;
+    send(copy, true, request, now);
   }
 
   private void send(int copy, boolean opens, byte[] message, long now) {
     Replicas.Node node = copies.nodes()[copy];
     sentNanos = now;
-    node.sent(now);
+    view.sending(node, now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     attempts.add(new Attempt(copy, opens, reply));
     run.federation()

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class ReplicasTest {
   private static final long MILLI = 1_000_000;
 
-  private final Replicas.Node node = new Replicas.Node("a");
-  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1);
+  private final Replicas.Node node = new Replicas.Node("a", false);
+  private final Replicas.Copies copies = new Replicas.Copies(new Replicas.Node[] {node}, 1, 1);
   private final long start = System.nanoTime();
 
   @Test
@@ -62,7 +62,7 @@ class ReplicasTest {
 
   @Test
   void onlyARecentGoodReplyShowsThatAReplicaIsBusyAndNotGone() {
-    Replicas.Node node = new Replicas.Node("replica");
+    Replicas.Node node = new Replicas.Node("replica", false);
     node.sent(start);
     node.sent(start);
     node.answered(start, false);
@@ -75,9 +75,9 @@ class ReplicasTest {
 
   @Test
   void aShardIsSwampedOnlyWhenEveryReplicaHasALongLineAndOneIsAnswering() {
-    Replicas.Node first = new Replicas.Node("first");
-    Replicas.Node second = new Replicas.Node("second");
-    Replicas.Copies both = new Replicas.Copies(new Replicas.Node[] {first, second}, 2);
+    Replicas.Node first = new Replicas.Node("first", false);
+    Replicas.Node second = new Replicas.Node("second", false);
+    Replicas.Copies both = new Replicas.Copies(new Replicas.Node[] {first, second}, 2, 2);
     for (int i = 0; i < 40; i++) {
       first.sent(start);
     }

@@ -1,0 +1,81 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.query.run.Replicas.Copies;
+import dev.hindsight.query.run.Replicas.Node;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replicas for requests that leave together. Those to one node share a packet, which on
+ * a small machine costs more than the look-ups that it carries. So they go to as few nodes as will
+ * do: first to those that cost no packet, then to whichever can take the most.
+ */
+final class Round {
+  /** A request counts a little more for the copy that it would go to anyway. */
+  private static final int VOTE = 1 << 12;
+
+  private static final int FREE = Integer.MAX_VALUE;
+
+  private final List<Copies> shards;
+  private final int[] chosen;
+
+  /** For each request that may still move, the mask of the copies that would do. */
+  private final long[] open;
+
+  private Round(List<Copies> shards, long now) {
+    this.shards = shards;
+    chosen = new int[shards.size()];
+    open = new long[shards.size()];
+    for (int i = 0; i < chosen.length; i++) {
+      chosen[i] = shards.get(i).best(0, now);
+      open[i] = shards.get(i).asGoodAs(chosen[i], now);
+    }
+  }
+
+  /** For each shard, the index of the copy to ask. */
+  static int[] choose(List<Copies> shards, long now) {
+    Round round = new Round(shards, now);
+    for (Node next = round.mostWanted(); next != null; next = round.mostWanted()) {
+      round.giveAllTo(next);
+    }
+    return round.chosen;
+  }
+
+  /** Null if no node would save a packet. */
+  private @Nullable Node mostWanted() {
+    for (Copies copies : shards) {
+      for (Node node : copies.nodes()) {
+        node.votes = 0;
+      }
+    }
+    Node best = null;
+    int most = 2 * VOTE - 1;
+    for (int i = 0; i < open.length; i++) {
+      for (long rest = open[i]; rest != 0; rest &= rest - 1) {
+        int copy = Long.numberOfTrailingZeros(rest);
+        Node node = shards.get(i).nodes()[copy];
+        if (node.isSelf) {
+          return node;
+        }
+        node.votes = node.hasPacket ? FREE : node.votes + VOTE + (copy == chosen[i] ? 1 : 0);
+        if (node.votes > most) {
+          best = node;
+          most = node.votes;
+        }
+      }
+    }
+    return best;
+  }
+
+  private void giveAllTo(Node node) {
+    for (int i = 0; i < open.length; i++) {
+      for (long rest = open[i]; rest != 0; rest &= rest - 1) {
+        int copy = Long.numberOfTrailingZeros(rest);
+        if (shards.get(i).nodes()[copy] == node) {
+          chosen[i] = copy;
+          open[i] = 0;
+        }
+      }
+    }
+  }
+}
