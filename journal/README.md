@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Serving copies](serving-copies.md) | Each gateway holds one merged store, in which a store that falls behind lags alone. |
 | [Building copies](building-copies.md) | One faster merge shortens every step of a build, and holders pass a copy on while it arrives. |
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
+| [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |

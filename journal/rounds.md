@@ -32,7 +32,13 @@ store has only three nodes, and the cells had been given more by `rebalance`. Th
 Each was a gateway with replicas, over loopback TCP on two crowded cores, with 5% writes. The choice was switched in the running cluster, and one gateway was asked for 8 to 10 s.
 `hindsight_work_packets_total` counts the turns of a loop in which requests left for a node.
 
-MEASURED
+| Packets, of requests, for a query | By rotation | Chosen together |
+|---|---|---|
+| One client | 5.7 of 7.3; 5.8 of 7.4 | 4.8 of 7.1; 4.7 of 6.8 |
+| 16 clients | 3.3 of 6.8 | 2.3 of 6.8 |
+
+Under load a node that another query has just asked costs nothing either, hence the larger gain. With one client it is less than the script's. That build also passed over nodes that were typically 2 ms slower,
+which on crowded cores is noise; now only a longer *quickest* round trip counts, as to a far zone. The peak on real machines was not measured.
 
 ## Many shards a store
 
@@ -48,6 +54,9 @@ A round asks only 2.0 stores, but 7.6 shards: a batch of subjects, or an object,
 | All that fit | 6.0 | 2.0 | | |
 
 Four is the compromise, and only where a node still gets three such runs. The replicas run as many fragments as before; only their packets are fewer.
+
+On 25 real processes with that placement, one gateway sent 7.3 packets for 34 requests under 12 clients, against 12.3 by rotation. With one client, while trials doubled the requests, it was 0.43 packets a request against 0.68,
+which would be 13 a query. Probes, hedges and further pages are in those counts and not in the script's.
 
 **Missed:** machines that hold two shards each. No placement gets under 17 there, and pairs would overload the busiest nodes, which were the limit in the real run. So they are placed as before.
 Under 12 needs data laid out by predicate and not by store, which was not built.
