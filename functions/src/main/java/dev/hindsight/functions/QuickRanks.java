@@ -30,6 +30,11 @@ final class QuickRanks {
   private final Runnable check;
   private final Slice slice = new Slice();
 
+  // The range of the ids that are in order, and how many rows have others.
+  private int least = Integer.MAX_VALUE;
+  private int most;
+  private int unsorted;
+
   QuickRanks(Terms terms, int[] ids, Runnable check) {
     this.terms = terms;
     this.ids = ids;
@@ -38,14 +43,22 @@ final class QuickRanks {
 
   /** Null if the column is not of such a kind. It may be the array of ids itself. */
   int @Nullable [] ranks() {
-    int first = 0;
-    while (first < ids.length && ids[first] == Terms.UNBOUND) {
-      first++;
+    int sorted = terms.sortedIds();
+    int some = Terms.UNBOUND;
+    for (int id : ids) {
+      if (id > 0 && id <= sorted) {
+        least = Math.min(least, id);
+        most = Math.max(most, id);
+      } else if (id != Terms.UNBOUND) {
+        some = id;
+        unsorted++;
+      }
     }
-    if (first == ids.length) {
+    if (most == 0 && unsorted == 0) {
       return ids;
     }
-    return switch (read(ids[first]).kind()) {
+    terms.willRead(new int[][] {{least, most}}, 0, most == 0 ? 0 : 2);
+    return switch (read(most == 0 ? some : least).kind()) {
       case BLANK, IRI, STRING, LANGUAGE ->
           ofTexts(Arrays.copyOfRange(slice.array(), slice.offset(), slice.textOffset()));
       case DATE -> ofValues(QuickRanks::dateKey);
@@ -61,25 +74,10 @@ final class QuickRanks {
 
   /** Terms with one head, that is, one kind and language, sort as their bytes do. */
   private int @Nullable [] ofTexts(byte[] head) {
-    int sorted = terms.sortedIds();
-    int least = Integer.MAX_VALUE;
-    int most = 0;
-    int unsorted = 0;
-    for (int id : ids) {
-      if (id > 0 && id <= sorted) {
-        least = Math.min(least, id);
-        most = Math.max(most, id);
-      } else if (id != Terms.UNBOUND) {
-        unsorted++;
-      }
-    }
-    if (unsorted > ids.length / READS_TO_PLACE
-        || most == 0
-        || !has(least, head)
-        || !has(most, head)) {
+    if (most == 0 || unsorted > ids.length / READS_TO_PLACE || !has(most, head)) {
       return null;
     }
-    return unsorted == 0 ? ids : withUnsorted(head, least, most);
+    return unsorted == 0 ? ids : withUnsorted(head);
   }
 
   private boolean has(int id, byte[] head) {
@@ -88,7 +86,7 @@ final class QuickRanks {
   }
 
   /** Each of the few other terms goes just below the first sorted id that is above it. */
-  private int @Nullable [] withUnsorted(byte[] head, int least, int most) {
+  private int @Nullable [] withUnsorted(byte[] head) {
     TreeMap<Term, Integer> others = new TreeMap<>();
     for (int id : ids) {
       if (id != Terms.UNBOUND && (id < least || id > most)) {

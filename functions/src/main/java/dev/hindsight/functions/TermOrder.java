@@ -55,6 +55,11 @@ public final class TermOrder {
     };
   }
 
+  /** The same as {@link #looseRanks} if they take no parsing, or else null. */
+  public static int @Nullable [] quickRanks(Terms terms, int[] ids) {
+    return new QuickRanks(terms, ids, () -> {}).ranks();
+  }
+
   /** Like {@link #ranks} but mostly quicker, and a rank may be any number that is not negative. */
   public static int[] looseRanks(Terms terms, int[] ids, LongConsumer check) {
     Runnable holding = () -> check.accept((long) BYTES_PER_ROW * ids.length);

@@ -2,6 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Evaluator;
@@ -177,9 +178,18 @@ final class OrderOperator implements Operator {
       return batch;
     }
     Evaluator key = evaluators.getFirst();
-    IntUnaryOperator against =
-        TermOrder.comparedWith(run.terms(), key.value(run, kept.columns(), kept.size() - 1));
+    int last = key.value(run, kept.columns(), kept.size() - 1);
     int sign = keys.getFirst().descending() ? -1 : 1;
+    if (keys.getFirst().value() instanceof Operand.Variable(int slot)) {
+      int[] ids = Arrays.copyOf(batch.columns(new int[] {slot})[0], batch.size() + 1);
+      ids[batch.size()] = last;
+      int[] ranks = TermOrder.quickRanks(run.terms(), ids);
+      if (ranks != null) {
+        run.spend(batch.size());
+        return batch.where(row -> sign * (ranks[row] - ranks[batch.size()]) <= 0);
+      }
+    }
+    IntUnaryOperator against = TermOrder.comparedWith(run.terms(), last);
     return batch.where(
         row -> {
           if (row % ShardRun.WARMED == 0) {

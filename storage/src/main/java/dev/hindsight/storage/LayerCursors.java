@@ -27,6 +27,12 @@ final class LayerCursors {
   /** A layer's cursor before the rows of a pattern, or null if it has none. */
   Layer.@Nullable Rows seek(int level, int subject, int predicate, int object) {
     LayerLink link = stack.links[level];
+    int key = subject != 0 ? subject : object;
+    if (predicate != 0
+        && key != 0
+        && !link.mayHaveList(key, KeyMarks.hash(predicate, subject == 0, key))) {
+      return null;
+    }
     if (predicate != predicates[level]) {
       predicates[level] = predicate;
       ownPredicates[level] = predicate == 0 ? 0 : link.ordinal(predicate);

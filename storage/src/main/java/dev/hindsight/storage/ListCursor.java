@@ -21,9 +21,6 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
   private final Segment bottom;
   private final @Nullable GraphFilter readable;
 
-  /** Whether some of the bottom segment's graphs may be hidden or cleared. */
-  private final boolean testsGraphs;
-
   private final PreparedLists lists;
   private Runnable pause = () -> {};
   private boolean byObject;
@@ -49,8 +46,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     this.stack = stack;
     this.bottom = bottom;
     this.readable = readable;
-    testsGraphs = readable != null || stack.clearsAbove(0);
-    lists = new PreparedLists(stack, bottom, testsGraphs);
+    lists = new PreparedLists(stack, bottom, readable);
   }
 
   /** The best cursor for a stack. */
@@ -147,7 +143,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     int[] keys = lists.backward ? objects : subjects;
     int[] values = lists.backward ? subjects : objects;
     int end;
-    if (!started && changeCount == 0 && !testsGraphs && endRow - row <= 1) {
+    if (!started && changeCount == 0 && !lists.testsGraphs && endRow - row <= 1) {
       end = Math.min(to, from + endRow - row);
       row += end - from;
       if (values != null && end > from) {
@@ -194,7 +190,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     while (at < to && row < endRow) {
       int count = Math.min(Math.min(to - at, endRow - row), ROWS_BETWEEN_PAUSES);
       lists.index.values.read(row, into, at, at + count);
-      int kept = testsGraphs ? dropHidden(into, at, at + count) : at + count;
+      int kept = lists.testsGraphs ? lists.dropHidden(row, into, at, at + count) : at + count;
       row += count;
       kept = bottom.repeatsTriples ? dropRepeats(into, at, kept) : kept;
       at = changeCount > 0 ? dropMentioned(into, at, kept) : kept;
@@ -216,19 +212,6 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
       unpaused = 0;
       pause.run();
     }
-  }
-
-  private int dropHidden(int[] values, int from, int to) {
-    int kept = from;
-    for (int at = from; at < to; at++) {
-      values[kept] = values[at];
-      kept += stack.shows(0, graphOf(row + at - from), readable) ? 1 : 0;
-    }
-    return kept;
-  }
-
-  private int graphOf(int ofRow) {
-    return bottom.graphOrdinals[lists.index.tag(ofRow) >>> 1];
   }
 
   /** The graphs of a triple lie side by side. */
@@ -256,7 +239,7 @@ final class ListCursor implements ShardView.Cursor, ListChanges.Bottom {
     for (int at = lists.index.values.lowerBound(lists.ranges.starts[entry], endRow, value);
         at < endRow && lists.index.values.get(at) == value;
         at++) {
-      if (stack.shows(0, graphOf(at), readable) && graphs.test(graphOf(at))) {
+      if (lists.shows(at) && graphs.test(lists.graphOf(at))) {
         return true;
       }
       pace(1);

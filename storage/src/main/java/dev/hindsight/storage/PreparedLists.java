@@ -23,7 +23,14 @@ final class PreparedLists implements ShardView.Stretch {
 
   private final Stack stack;
   private final Segment bottom;
-  private final boolean testsGraphs;
+  private final @Nullable GraphFilter readable;
+
+  /** Whether some of the bottom segment's graphs may be hidden or cleared. */
+  final boolean testsGraphs;
+
+  // The last tag whose graph was tested.
+  private int testedTag = -1;
+  private boolean shown;
 
   KeyRanges ranges = new KeyRanges(FEW);
 
@@ -54,10 +61,11 @@ final class PreparedLists implements ShardView.Stretch {
   private int lookUps;
   private int entriesRead;
 
-  PreparedLists(Stack stack, Segment bottom, boolean testsGraphs) {
+  PreparedLists(Stack stack, Segment bottom, @Nullable GraphFilter readable) {
     this.stack = stack;
     this.bottom = bottom;
-    this.testsGraphs = testsGraphs;
+    this.readable = readable;
+    testsGraphs = readable != null || stack.clearsAbove(0);
     index = bottom.forward;
   }
 
@@ -189,7 +197,7 @@ final class PreparedLists implements ShardView.Stretch {
   /** See {@link ShardView.Cursor#stretch}. */
   @Nullable PreparedLists stretch(int from, boolean oneEach, int inAllAtMost) {
     int eachAtMost = oneEach ? 1 : Integer.MAX_VALUE;
-    if (testsGraphs || from < firstRow) {
+    if (from < firstRow) {
       return null;
     }
     int row = from;
@@ -199,8 +207,9 @@ final class PreparedLists implements ShardView.Stretch {
       if (entry == NO_ENTRY || changedLevels[entry] != 0) {
         break;
       }
-      int own = Math.min(eachAtMost, ranges.ends[entry] - ranges.starts[entry]);
-      if (own > inAllAtMost - matches) {
+      int length = ranges.ends[entry] - ranges.starts[entry];
+      int own = Math.min(eachAtMost, length);
+      if (own > inAllAtMost - matches || (testsGraphs && own < length)) {
         break;
       }
       matches += own;
@@ -253,12 +262,35 @@ final class PreparedLists implements ShardView.Stretch {
     int length = Math.min(mostEach, ranges.ends[entry] - ranges.starts[entry]);
     if (length == 1) {
       into[at] = ranges.firstValues[entry];
+    } else {
+      index.values.read(ranges.starts[entry], into, at, at + length);
     }
-    if (length <= 1) {
-      return length;
+    int end = testsGraphs ? dropHidden(ranges.starts[entry], into, at, at + length) : at + length;
+    return (length > 1 && bottom.repeatsTriples ? dropRepeats(into, at, end, ANY) : end) - at;
+  }
+
+  /** Of the values of some rows from one on, keeps those that are shown, and returns their end. */
+  int dropHidden(int row, int[] values, int from, int to) {
+    int kept = from;
+    for (int at = from; at < to; at++) {
+      values[kept] = values[at];
+      kept += shows(row + at - from) ? 1 : 0;
     }
-    index.values.read(ranges.starts[entry], into, at, at + length);
-    return bottom.repeatsTriples ? dropRepeats(into, at, at + length, ANY) - at : length;
+    return kept;
+  }
+
+  /** Whether a row's graph may be read, and is not cleared. */
+  boolean shows(int row) {
+    int tag = index.tag(row);
+    if (tag != testedTag) {
+      testedTag = tag;
+      shown = stack.shows(0, graphOf(row), readable);
+    }
+    return shown;
+  }
+
+  int graphOf(int row) {
+    return bottom.graphOrdinals[index.tag(row) >>> 1];
   }
 
   /** Keeps the ascending values that are above the one before them, and returns their end. */

@@ -10,7 +10,10 @@ import java.util.Arrays;
 /** A growing array of text. Each thread keeps a few for its next answers. */
 final class Output {
 
-  private static final int MAX_SPARE_BYTES = 1 << 20;
+  /** Doubled five times it just holds the mebibyte that an answer keeps back, and its last row. */
+  private static final int FIRST_BYTES = 34 << 10;
+
+  private static final int MAX_SPARE_BYTES = FIRST_BYTES << 5;
   static final Spares<Output> SPARES =
       new Spares<>(
           Output::new,
@@ -19,7 +22,7 @@ final class Output {
             return spare.bytes.length <= MAX_SPARE_BYTES;
           });
 
-  private byte[] bytes = new byte[32 << 10];
+  private byte[] bytes = new byte[FIRST_BYTES];
   private int length;
 
   static byte[] encode(String text) {

@@ -112,7 +112,10 @@ public final class Outline {
         return each.local;
       }
     }
-    boolean local = new Sources(this, catalog, stores, true, coverage).isAllLocal();
+    // Proofs across patterns are dear, and can only leave fewer stores to cover.
+    boolean local =
+        new Sources(this, catalog, stores, false, coverage).isAllLocal()
+            || new Sources(this, catalog, stores, true, coverage).isAllLocal();
     localities =
         Stream.concat(
                 Stream.of(
