@@ -5,22 +5,28 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Slice;
+import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a shard at earlier versions for rollbacks, a page at a time. Methods block. */
+/**
+ * Writes a shard at an earlier version as one segment, and hands that to a rollback page by page.
+ * Methods block.
+ */
 final class PastReadings implements AutoCloseable {
   private static final int MOST_OPEN = 4;
   private static final int PAGE_BYTES = 1 << 20;
-  private static final int ROWS = 1024;
+  private static final long RETRY_NANOS = 200_000_000;
   private static final long IDLE_MILLIS = 120_000;
 
   private final Path folder;
@@ -30,6 +36,8 @@ final class PastReadings implements AutoCloseable {
 
   /** Those that wait to be asked again. Whoever removes one owns it. */
   private final Map<Long, Reading> waiting = new ConcurrentHashMap<>();
+
+  private volatile boolean closed;
 
   PastReadings(Path folder, Shard shard, DataFolders data, KeptStates kept) {
     this.folder = folder;
@@ -45,9 +53,12 @@ final class PastReadings implements AutoCloseable {
     }
     boolean more = false;
     try {
-      Encoder quads = new Encoder(PAGE_BYTES);
-      more = reading.fill(quads);
-      return new Encoder(8).bool(more).followedBy(quads);
+      byte[] page =
+          reading.file == null
+              ? new byte[0]
+              : SegmentFile.readChunk(reading.file, request.page() * PAGE_BYTES, PAGE_BYTES);
+      more = page.length == PAGE_BYTES;
+      return new Encoder(page.length + 8).bool(more).bytes(page).toBytes();
     } finally {
       if (more) {
         reading.lapsesMillis = Timers.SYSTEM.nowMillis() + IDLE_MILLIS;
@@ -63,27 +74,55 @@ final class PastReadings implements AutoCloseable {
       throw new HindsightException(ErrorCode.OVERLOADED, "too many rollbacks are under way");
     }
     Path own = folder.resolve(Long.toHexString(request.reading()));
+    try (ShardView view = viewAt(request.version(), own)) {
+      return new Reading(extract(view, Files.createDirectories(own.resolve("extract"))), own);
+    } catch (IOException | RuntimeException failure) {
+      Folders.delete(own);
+      throw failure;
+    }
+  }
+
+  private ShardView viewAt(long version, Path scratch) throws IOException {
     try {
-      return new Reading(data.view(request.version()), null, own);
+      return data.view(version);
     } catch (HindsightException failure) {
       if (failure.code() != ErrorCode.VERSION_GONE) {
         throw failure;
       }
     }
-    try {
-      if (!kept.install(request.version(), own)) {
-        throw new HindsightException(
-            ErrorCode.NOT_FOUND,
-            "version %d is not kept; from before bulk writes there are: %s"
-                .formatted(request.version(), kept.describe()));
-      }
-      ShardStore store = ShardStore.open(own);
+    if (!kept.install(version, scratch)) {
+      throw new HindsightException(
+          ErrorCode.NOT_FOUND,
+          "version %d is not kept; from before bulk writes there are: %s"
+              .formatted(version, kept.describe()));
+    }
+    // Closing the store ends its merges, and leaves the view readable.
+    try (ShardStore store = ShardStore.open(scratch)) {
       ShardView view = store.view(store.appliedVersion());
-      return new Reading(
-          shard.parent() == Shard.NO_PARENT ? view : new RangeView(view, shard), store, own);
-    } catch (IOException | RuntimeException failure) {
-      Folders.delete(own);
-      throw failure;
+      return shard.parent() == Shard.NO_PARENT ? view : new RangeView(view, shard);
+    }
+  }
+
+  /** Waits while the node writes other large extracts. Null for no quads. */
+  private @Nullable Path extract(ShardView view, Path into) throws IOException {
+    long endMillis = Timers.SYSTEM.nowMillis() + ReplicaRequest.ReadKept.PATIENCE_MILLIS;
+    Runnable check =
+        () -> {
+          if (closed || Timers.SYSTEM.nowMillis() > endMillis) {
+            throw new HindsightException(
+                ErrorCode.NOT_READY, "a kept version was not read in time");
+          }
+        };
+    while (true) {
+      check.run();
+      try {
+        return view.extract(new Extract(_ -> true, _ -> true, check), into).orElse(null);
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.OVERLOADED) {
+          throw failure;
+        }
+        Fiber.sleepNanos(RETRY_NANOS);
+      }
     }
   }
 
@@ -103,53 +142,21 @@ final class PastReadings implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    closed = true;
     closeUntil(Long.MAX_VALUE);
   }
 
   private static final class Reading {
-    private final ShardView view;
-    private final @Nullable ShardStore store;
+    final @Nullable Path file;
     private final Path folder;
-    private final ShardView.Cursor cursor;
-    private final int[][] columns = new int[4][ROWS];
-    private int row = ROWS;
-    private int rows = ROWS;
     volatile long lapsesMillis;
 
-    Reading(ShardView view, @Nullable ShardStore store, Path folder) {
-      this.view = view;
-      this.store = store;
+    Reading(@Nullable Path file, Path folder) {
+      this.file = file;
       this.folder = folder;
-      cursor = view.cursor();
-      cursor.seekQuads(ShardView.ANY, ShardView.ANY, ShardView.ANY, null);
-    }
-
-    /** Says whether more may follow. */
-    boolean fill(Encoder page) {
-      Slice term = new Slice();
-      while (page.size() < PAGE_BYTES) {
-        if (row == ROWS) {
-          rows = cursor.next(columns[0], columns[1], columns[2], columns[3], 0, ROWS);
-          row = 0;
-          view.warmReads(columns[2].clone(), rows);
-        }
-        if (row == rows) {
-          return false;
-        }
-        for (int[] column : columns) {
-          view.read(column[row], term);
-          page.slice(term);
-        }
-        row++;
-      }
-      return true;
     }
 
     void close() throws IOException {
-      view.close();
-      if (store != null) {
-        store.close();
-      }
       Folders.delete(folder);
     }
   }

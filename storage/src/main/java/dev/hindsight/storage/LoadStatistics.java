@@ -11,7 +11,7 @@ public record LoadStatistics(long quads, Map<Term, PredicateStatistics> predicat
 
   /** One predicate. A triple that went into two segments counts twice. */
   public record PredicateStatistics(long triples, DegreeList subjects, DegreeList objects) {
-    private PredicateStatistics brief() {
+    PredicateStatistics brief() {
       return new PredicateStatistics(triples, subjects.brief(), objects.brief());
     }
 

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -65,6 +67,25 @@ class LoadStatisticsTest {
     assertEquals(20_000, statistics.predicates().get(PREDICATE).triples());
     assertDegrees(quads, Quad::subject, statistics.predicates().get(PREDICATE).subjects(), 0);
     assertDegrees(quads, Quad::object, statistics.predicates().get(PREDICATE).objects(), 0);
+  }
+
+  @Test
+  void aCensusOfAFinishedSegmentAgreesWithItsBuilder() throws IOException {
+    List<Quad> quads = skewed(20_000);
+    List<Quad> loaded = new ArrayList<>(quads);
+    quads
+        .subList(0, 99)
+        .forEach(it -> loaded.add(new Quad(it.subject(), PREDICATE, it.object(), PREDICATE)));
+    Set<Term> graphs = new HashSet<>();
+
+    LoadStatistics found =
+        SegmentCensus.of(Quads.build(scratch, 1 << 26, loaded).files().getFirst(), 1, graphs::add);
+
+    assertEquals(Set.of(Quads.GRAPH, PREDICATE), graphs);
+    assertEquals(20_099, found.quads());
+    assertEquals(20_000, found.predicates().get(PREDICATE).triples());
+    assertDegrees(quads, Quad::subject, found.predicates().get(PREDICATE).subjects(), 0);
+    assertDegrees(quads, Quad::object, found.predicates().get(PREDICATE).objects(), 0);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.storage.LoadStatistics;
 import dev.hindsight.storage.SegmentBuilder;
+import dev.hindsight.storage.SegmentCensus;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
@@ -117,9 +118,31 @@ public final class BulkLoad {
 
   /** Inserts all that a shard held at a kept version. It blocks, and stops if the check throws. */
   public void insertKept(Shard shard, long version, long lastCommit, Runnable check) {
-    try (Feed feed = inserter()) {
-      new KeptReader(workshop.network(), shard, version, lastCommit, check).readInto(feed);
+    try {
+      Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
+      new KeptReader(workshop.network(), shard, version, lastCommit, check).fetchInto(file);
+      if (Files.size(file) == 0) {
+        return;
+      }
+      LoadStatistics held =
+          SegmentCensus.of(
+              file, LoadContents.DETAILED_PREDICATES, graph -> enterKept(graph, shard.store()));
+      held.predicates().keySet().forEach(name -> limits.predicate(shard.store(), name, false));
+      ship(laneOf(shard, false), new SegmentBuilder.Built(List.of(file), held));
+    } catch (IOException | UncheckedIOException cause) {
+      throw Committer.notApplied(cause);
     }
+  }
+
+  private void enterKept(Term graph, int store) {
+    if (graphs.enter(graph, false) != store) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "the kept graph " + graph + " now lives in another store");
+    }
+  }
+
+  private Lane laneOf(Shard shard, boolean deleting) {
+    return lanes.computeIfAbsent(new LaneKey(shard.id(), deleting), _ -> new Lane(shard, deleting));
   }
 
   /** The mask of the stores that it writes to. Ask once every feed is closed. */
@@ -239,9 +262,7 @@ public final class BulkLoad {
 
   private void spill(int shard, boolean deleting, SpilledQuads.Block block) {
     check();
-    Lane lane =
-        lanes.computeIfAbsent(
-            new LaneKey(shard, deleting), _ -> new Lane(layout.shard(shard), deleting));
+    Lane lane = laneOf(layout.shard(shard), deleting);
     SpilledQuads full = null;
     try {
       synchronized (lane) {

@@ -6,54 +6,50 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Slice;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Reads a shard as it was at an earlier version, from any copy that has kept it. */
+/** Fetches a shard as it was at an earlier version, from any replica that has kept it. */
 record KeptReader(Network network, Shard shard, long version, long lastCommit, Runnable check) {
-  /** A copy checks all its kept files before it gives the first page. */
-  private static final long PAGE_MILLIS = 600_000;
-
-  /** If a copy fails midway, the next starts afresh: a load does not mind repeats. It blocks. */
-  void readInto(BulkLoad.Feed feed) {
+  /** Leaves a segment in the file, or nothing for an empty shard. It blocks. */
+  void fetchInto(Path file) throws IOException {
     HindsightException failure = null;
     for (String node : shard.nodes()) {
-      long reading = ThreadLocalRandom.current().nextLong();
-      CompletableFuture<byte[]> next = ask(node, reading, 0);
-      for (long page = 1; ; page++) {
+      try {
+        fetch(node, file);
+        return;
+      } catch (HindsightException own) {
         check.run();
-        Decoder in;
-        try {
-          in = new Decoder(Fiber.await(next));
-        } catch (HindsightException own) {
-          // A copy that is down may have kept what the others lack.
-          failure = failure == null || failure.code() == ErrorCode.NOT_FOUND ? own : failure;
-          break;
-        }
-        boolean more = in.bool();
-        next = more ? ask(node, reading, page) : next;
-        Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
-        while (in.hasMore()) {
-          feed.add(in.slice(terms[0]), in.slice(terms[1]), in.slice(terms[2]), in.slice(terms[3]));
-        }
-        if (!more) {
-          return;
-        }
+        // A replica that is down may have kept what the others lack.
+        failure = failure == null || failure.code() == ErrorCode.NOT_FOUND ? own : failure;
       }
     }
     throw Committer.notApplied(requireNonNull(failure));
   }
 
-  private CompletableFuture<byte[]> ask(String node, long reading, long page) {
-    return network.call(
-        node,
-        Service.REPLICA,
-        new ReplicaRequest.ReadKept(reading, page, version, lastCommit).encode(shard.id()),
-        PAGE_MILLIS);
+  private void fetch(String node, Path file) throws IOException {
+    long reading = ThreadLocalRandom.current().nextLong();
+    try (OutputStream out = Files.newOutputStream(file)) {
+      boolean more = true;
+      for (long page = 0; more; page++) {
+        check.run();
+        byte[] request =
+            new ReplicaRequest.ReadKept(reading, page, version, lastCommit).encode(shard.id());
+        Decoder in =
+            new Decoder(
+                Fiber.await(
+                    network.call(
+                        node, Service.REPLICA, request, ReplicaRequest.ReadKept.PATIENCE_MILLIS)));
+        more = in.bool();
+        out.write(in.bytes());
+      }
+    }
   }
 }

@@ -63,15 +63,18 @@ public sealed interface ReplicaRequest {
   record ReadCheckpoint(long loan, int file, long offset) implements ReplicaRequest {}
 
   /**
-   * Asks for the next quads that a shard held at an earlier version. The reply says whether more
-   * follow, then has four terms for each quad. It fails as {@code NOT_FOUND} if the version is not
-   * kept.
+   * Asks for the next page of a segment with all that a shard held at an earlier version. The reply
+   * says whether more follow, then has the page's bytes; for an empty shard, none. It fails as
+   * {@code NOT_FOUND} if the version is not kept.
    *
    * @param reading random, and the same for all pages
    * @param lastCommit what the replica must have applied first
    */
   record ReadKept(long reading, long page, long version, long lastCommit)
-      implements ReplicaRequest {}
+      implements ReplicaRequest {
+    /** The whole segment is written before its first page. */
+    public static final long PATIENCE_MILLIS = 600_000;
+  }
 
   /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
   record Probe() implements ReplicaRequest {}
