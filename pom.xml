@@ -143,6 +143,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+          <!-- Most tests wait more than they compute, so one JVM leaves a large machine idle. -->
+          <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -91,7 +91,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.18C</forkCount>
           <systemPropertyVariables>
             <fork>${surefire.forkNumber}</fork>
           </systemPropertyVariables>

@@ -21,7 +21,7 @@ public final class TestCluster implements AutoCloseable {
   private static final int BLOCKS = 500;
 
   /** Test processes that run side by side take different blocks. */
-  private static final int FORKS = 4;
+  private static final int FORKS = 10;
 
   private static final int FORK = Integer.getInteger("fork", 0) % FORKS;
   private static final int BLOCK_PORTS = 16;
