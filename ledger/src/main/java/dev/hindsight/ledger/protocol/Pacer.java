@@ -16,8 +16,12 @@ public final class Pacer {
   /** The pace rises to that with the first so many readers. */
   private static final long MANY_READERS = 12;
 
-  /** All readers of one member or relay then make 5,000 rounds a second at most. */
-  private static final long PACE_NANOS_PER_READER = 200_000;
+  /**
+   * All readers of one member or relay then make 2,500 rounds a second at most for each of its
+   * cores, up to four. That keeps a core about half busy.
+   */
+  private static final long PACE_NANOS_PER_READER =
+      400_000 / Math.min(4, Runtime.getRuntime().availableProcessors());
 
   /** Relays are never idle, and every query waits for their pace as well as its gateway's. */
   private static final long RELAY_PACE_NANOS = 3_000_000;
