@@ -159,7 +159,11 @@ public final class Node {
         Warming warming =
             keep(
                 Warming.start(
-                    started, ledger, data.resolve(STAGE_FOLDER), venue == Venue.OWN_MACHINE));
+                    started,
+                    ledger,
+                    data.resolve(STAGE_FOLDER),
+                    venue == Venue.OWN_MACHINE,
+                    config.nodes().size()));
         waits.add(() -> warming.holdsBack() ? Stream.of("gateway: warming up") : Stream.empty());
       }
     }

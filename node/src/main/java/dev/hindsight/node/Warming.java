@@ -18,14 +18,20 @@ import org.slf4j.LoggerFactory;
  * Has a gateway's code compiled before clients need it, by a rehearsal on a {@link RehearsalNode}.
  *
  * <p>A gateway that starts in a cluster with data is not ready until it has rehearsed and has its
- * serving copy. One in a new cluster is ready at once, and rehearses in the first lull after the
- * data has come. Either way real traffic ends the rehearsal, since it teaches the compiler more.
+ * serving copy. One in a new cluster is ready at once, and rehearses in a lull: once the data has
+ * come, or before that if the cluster has many machines. Real traffic ends a rehearsal, since it
+ * teaches the compiler more.
  */
 final class Warming implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
 
   /** A cluster with less is a trial or a test, where a quick start matters more. */
   private static final long LEAST_TRIPLES = 1_000_000;
+
+  /** A cluster of so many machines is no trial, even while it is empty. */
+  private static final int MANY_MACHINES = 10;
+
+  private static final int MOST_REHEARSALS = 3;
 
   /** After so many, rehearsed or real, little is left to compile. */
   private static final long WARM_REQUESTS = 40_000;
@@ -42,13 +48,16 @@ final class Warming implements AutoCloseable {
   private final LedgerClient ledger;
   private final Path folder;
   private final boolean ownMachine;
+  private final boolean large;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private volatile boolean holding;
   private volatile boolean closed;
   private long requests;
   private boolean rehearsed;
 
-  private Warming(Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine) {
+  private Warming(
+      Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine, int nodes) {
+    large = ownMachine && nodes >= MANY_MACHINES;
     this.ownMachine = ownMachine;
     holding = ownMachine;
     this.gateway = gateway;
@@ -60,8 +69,9 @@ final class Warming implements AutoCloseable {
    * @param folder for the stage alone
    * @param ownMachine false where somebody is waiting at a terminal, so that it only uses a lull
    */
-  static Warming start(Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine) {
-    Warming warming = new Warming(gateway, ledger, folder, ownMachine);
+  static Warming start(
+      Gateway gateway, LedgerClient ledger, Path folder, boolean ownMachine, int nodes) {
+    Warming warming = new Warming(gateway, ledger, folder, ownMachine, nodes);
     gateway.unreadyWhile(warming::holdsBack);
     Thread.ofPlatform().daemon().name("warming").start(warming::run);
     return warming;
@@ -113,17 +123,20 @@ final class Warming implements AutoCloseable {
   private void warmInALull() throws IOException {
     BooleanSupplier tooSoon = within(LULL);
     long version = -1;
-    while (!closed && requests < WARM_REQUESTS) {
+    int rehearsals = 0;
+    while (!closed && requests < WARM_REQUESTS && !rehearsed && rehearsals < MOST_REHEARSALS) {
       Catalog catalog = ledger.latest();
       if (tick() > 0 || gateway.isWorking() || catalog == null || catalog.version() != version) {
         version = catalog == null ? -1 : catalog.version();
         tooSoon = within(LULL);
       } else if (!tooSoon.getAsBoolean()) {
-        if (hasData()) {
+        if (large || hasData()) {
           rehearse(() -> tick() == 0 && !closed);
-          return;
+          rehearsals++;
+          tooSoon = within(LULL);
+        } else {
+          tooSoon = () -> true;
         }
-        tooSoon = () -> true;
       }
     }
   }
