@@ -35,7 +35,7 @@ G1 won over Serial because it has no full pause. It still stops for 85 to 120 ms
 
 - What survives is mostly new shapes and their plans, which stay. G1 copied 3.3 MB in each pause, for 8 of its 15 ms. They are now promoted at once, and pauses were 7 to 12 ms in a later run.
 - Serial with a young generation of 24 MB paused for 4 to 26 ms, so a smaller one alone is no cure.
-- G1's young generation is at least 5% of the heap, and the heap grows when collecting is dear. A gateway reached 11 GB, and paused for 40 ms. The floor is now 1%, which [gains little](#one-machine-at-300-million-edges).
+- G1's young generation is at least 5% of the heap, and the heap grows when collecting is dear. A gateway reached 11 GB, and paused for 40 ms. A floor of 1% [gained little](#one-machine-at-300-million-edges), and [did harm on real one-core machines](tail.md#the-collector).
 
 On 32 quiet cores, with one replica a shard, three alternating runs each:
 
