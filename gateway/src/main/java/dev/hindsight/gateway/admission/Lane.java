@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a lane runs only as many as its event loop keeps up with: see {@link Width}. The places
  * that it leaves empty go to waiters that it expects to start soon, and those are never refused. So
  * a slow machine finishes what it has taken in order, and sheds however few its connections are.
+ * The same goes when it is other nodes that are slow, but only for requests that cannot wait.
  */
 public final class Lane {
   static final long STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -55,6 +57,9 @@ public final class Lane {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int LEAST_ROOM = 8;
+
+  /** Fewer late requests than this say little about the next. */
+  private static final int MANY_LATE = 12;
 
   /** Each that stands aside still has its buffers and cursors. */
   private static final int MOST_ASIDE = 256;
@@ -121,6 +126,8 @@ public final class Lane {
     private boolean promised;
     private long sinceNanos;
     private long behindBefore;
+    private long quickBefore;
+    private long lateAfterNanos;
 
     private Ticket(Object client, long now, long ageNanos) {
       this.client = client;
@@ -184,7 +191,8 @@ public final class Lane {
   private final HindsightException refusal;
   private final LinkedHashSet<Ticket> running = new LinkedHashSet<>();
   private final LinkedHashMap<Object, ArrayDeque<Ticket>> queues = new LinkedHashMap<>();
-  private int slow;
+  private final LinkedHashSet<Ticket> slow = new LinkedHashSet<>();
+  private long quick;
   private int aside;
   private int waiting;
   private long queuedSinceNanos;
@@ -216,6 +224,11 @@ public final class Lane {
     long now = clock.nanos();
     demand.countOne(now);
     Ticket ticket = new Ticket(client, now, ageNanos);
+    double patienceNanos = size.waitShare() * (double) leftNanos;
+    ticket.lateAfterNanos = Math.max(SLOW_NANOS, (long) patienceNanos);
+    if (size.sheds() && ageNanos <= MOST_WAIT_NANOS && isBogged(ticket.lateAfterNanos, now)) {
+      throw shed(now);
+    }
     if (waiting == 0 && hasSpace(now)) {
       start(ticket, now);
       ticket.admitted.complete(ticket);
@@ -225,7 +238,6 @@ public final class Lane {
     if (waiting == 0) {
       queuedSinceNanos = now;
     }
-    double patienceNanos = size.waitShare() * (double) leftNanos;
     ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(patienceNanos, now);
     if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
       throw shed(now);
@@ -252,6 +264,31 @@ public final class Lane {
     }
   }
 
+  /**
+   * Whether requests are mostly taking longer than this, for whatever reason: many in hand have,
+   * and fewer have ended quickly since the last of those began. A few are let in all the same,
+   * which shows when that is over.
+   */
+  private boolean isBogged(long lateAfterNanos, long now) {
+    if (running() < MANY_LATE) {
+      return false;
+    }
+    int late = 0;
+    long quickBefore = 0;
+    for (Set<Ticket> eldestFirst : List.of(slow, running)) {
+      for (Ticket each : eldestFirst) {
+        if (now - each.sinceNanos <= lateAfterNanos) {
+          break;
+        }
+        late++;
+        quickBefore = each.quickBefore;
+      }
+    }
+    return late >= MANY_LATE
+        && late > quick - quickBefore
+        && running() + waiting - late >= Width.LEAST;
+  }
+
   private HindsightException shed(long now) {
     sheddingUntilNanos = now + STANDING_NANOS;
     shedNanos = now;
@@ -263,7 +300,7 @@ public final class Lane {
   }
 
   public synchronized int running() {
-    return running.size() + slow;
+    return running.size() + slow.size();
   }
 
   boolean hasShedLately() {
@@ -330,11 +367,11 @@ public final class Lane {
 
   private boolean hasSpace(long now) {
     if (running.size() >= width.current()
-        && slow < size.slowWidth()
+        && slow.size() < size.slowWidth()
         && now - running.getFirst().sinceNanos > Math.max(SLOW_NANOS, 4 * pace.usualNanos())
         && !running.getFirst().isHeldUp()) {
-      running.removeFirst().state = State.SLOW;
-      slow++;
+      slow.add(running.removeFirst());
+      slow.getLast().state = State.SLOW;
     }
     return running.size() < width.current();
   }
@@ -343,6 +380,7 @@ public final class Lane {
     ticket.state = State.RUNNING;
     ticket.sinceNanos = now;
     ticket.behindBefore = width.behindNanos(now);
+    ticket.quickBefore = quick;
     running.add(ticket);
   }
 
@@ -398,8 +436,11 @@ public final class Lane {
 
   private synchronized void count(Ticket ticket) {
     if (ticket.state == State.RUNNING || ticket.state == State.SLOW) {
-      pace.countOne(ticket.sinceNanos, clock.nanos());
-      width.finished(ticket.isHeldUp());
+      long now = clock.nanos();
+      pace.countOne(ticket.sinceNanos, now);
+      quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
+      width.finished(
+          ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos));
     }
   }
 
@@ -414,7 +455,7 @@ public final class Lane {
         }
       }
       case RUNNING -> running.remove(ticket);
-      case SLOW -> slow--;
+      case SLOW -> slow.remove(ticket);
       case GONE -> {}
     }
     ticket.state = State.GONE;

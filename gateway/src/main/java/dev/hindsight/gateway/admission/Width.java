@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * How many requests a lane runs at once. Running more than an event loop can keep up with finishes
  * none sooner and makes all late, when it is too late to refuse them. So a lane starts narrow and
  * each request that ends widens it by one, unless the loop held that request up: that narrows it by
- * one. A request that merely waited for another node narrows nothing.
+ * one. A request that waited for another node narrows it only if that took much of its timeout.
  */
 final class Width {
   static final int LEAST = 4;

@@ -265,6 +265,27 @@ class LaneTest implements Lane.Clock {
     assertTrue(served.size() > 0.95 * 8 * 30, served.size() + " served");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {46, 500})
+  void slowReplicasBehindAnIdleLoopAreGivenNoMoreThanTheyFinishInTime(int perSecond) {
+    timeoutNanos = 5 * SECOND;
+    costNanos = SECOND / 15;
+    offer("a", (double) perSecond / CAPACITY, 0, 30);
+    run();
+    assertTrue(latencies("a", 0, 30).getMax() < 3 * SECOND, latencies("a", 0, 30).toString());
+    assertTrue(served.size() > 0.9 * 15 * 30, served.size() + " served");
+  }
+
+  @Test
+  void lateRequestsShutOutNoQuickOnes() {
+    timeoutNanos = 5 * SECOND;
+    IntStream.range(0, 100).forEach(_ -> lane.enter("a", 0, timeoutNanos).leave());
+    IntStream.range(0, 40).forEach(_ -> lane.enter("stuck", 0, timeoutNanos));
+    offer("a", 0.02, 2, 10);
+    run();
+    assertEquals(List.of(), refused);
+  }
+
   @Test
   void requestsThatOnlyWaitForOtherNodesRunAtFullWidth() {
     IntStream.range(0, 90).forEach(_ -> askRemotely());
