@@ -10,6 +10,7 @@ public sealed interface Change {
     return this instanceof Load
         || this instanceof Unload
         || this instanceof LoadFixtures
+        || this instanceof LoadNarrowForks
         || this instanceof LoadRoll
         || this instanceof Restock
         || (this instanceof Graph graph && graph.method() != Graph.Method.DELETE);
@@ -68,6 +69,9 @@ public sealed interface Change {
 
   /** Loads the forks, which never change, and the first tags. */
   record LoadFixtures() implements Change {}
+
+  /** Loads what history is misled with. */
+  record LoadNarrowForks() implements Change {}
 
   /** Loads one part of the roll, which then never changes. */
   record LoadRoll(int part) implements Change {}

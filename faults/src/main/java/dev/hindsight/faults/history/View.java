@@ -42,6 +42,8 @@ public record View(Shape shape, long key, int hidden) {
     FORK,
     /** The same in other words, asked about once a second. */
     RARE_FORK,
+    /** The same on forks where a plan must be learned. */
+    NARROW_FORK,
     /** The number of tags on a bunch of items, most of which the second store only repeats. */
     TAGS,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */

@@ -20,6 +20,7 @@ record LearningFaults(
 
   /** Gives the cluster something to be misled by, and then loses what the fault says. */
   void prepare(Fault fault) throws IOException, InterruptedException {
+    workload.startNarrowForks();
     int seconds = 0;
     for (; seconds < LEARNING_SECONDS && !workload.hasLearnedForks(); seconds++) {
       Thread.sleep(Duration.ofSeconds(1));

@@ -69,9 +69,17 @@ public final class CopyWatch {
       }
       JsonNode group = new ObjectMapper().readTree(reply.body());
       holders.put(
-          group.findValuesAsText("predicate").toString(),
+          group.findValuesAsText("predicate").stream()
+              .filter(CopyWatch::isLasting)
+              .toList()
+              .toString(),
           group.path("holders").valueStream().map(JsonNode::asText).collect(Collectors.toSet()));
     }
+  }
+
+  /** The load makes a new predicate for members every few seconds. */
+  private static boolean isLasting(String predicate) {
+    return !predicate.matches(".*/member\\d+");
   }
 
   Copies finish(List<Integer> unread) {

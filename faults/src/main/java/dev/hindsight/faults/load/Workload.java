@@ -48,6 +48,7 @@ public final class Workload implements AutoCloseable {
   private static final int KEPT_LOADS = 3;
   private static final int KEPT_SMALL_RANGES = 100;
   private static final int MAX_OPEN_PER_STREAM = 400;
+  private static final int NARROW_FORKS_PER_SECOND = 20;
   private static final int SURGE_QUERIES = 600;
   private static final int FLOOD_CLIENTS = 800;
   private static final long FLOOD_MICROS = 15_000_000;
@@ -88,6 +89,7 @@ public final class Workload implements AutoCloseable {
   private final Queue<Range> mediumRanges = new LinkedBlockingQueue<>();
   private List<String> storesFound = List.of();
   private long loadBegan;
+  private boolean asksNarrowForks;
   private volatile long latestEntry = 1;
   private volatile Change.Retag latestRetag = new Change.Retag(0, 0);
   private volatile Forks.Side heavySide = Forks.Side.LEFT;
@@ -261,7 +263,10 @@ public final class Workload implements AutoCloseable {
   }
 
   private Callable<?> fork(Shape shape, SplittableRandom random, boolean onStores) {
-    return ask(new View(shape, Forks.key(heavySide, random)), uncached(random, onStores));
+    return ask(
+        new View(
+            shape, (shape == Shape.NARROW_FORK ? Forks.NARROW : Forks.WIDE).key(heavySide, random)),
+        uncached(random, onStores));
   }
 
   /** Turns to the forks whose hub is on that side. No count and no constant's weight shows it. */
@@ -269,10 +274,19 @@ public final class Workload implements AutoCloseable {
     heavySide = heavy;
   }
 
-  /** Whether each gateway answers the first fork from the stores with a learned plan. */
+  /** From now on, also asks about the forks on which a plan must be learned. */
+  public void startNarrowForks() throws IOException, InterruptedException {
+    if (!asksNarrowForks) {
+      recorder.prepare(new Change.LoadNarrowForks());
+      asksNarrowForks = true;
+      stream(NARROW_FORKS_PER_SECOND, random -> fork(Shape.NARROW_FORK, random, true));
+    }
+  }
+
+  /** Whether each gateway answers the first narrow fork from the stores with a learned plan. */
   public boolean hasLearnedForks() throws InterruptedException {
     for (int gateway : gateways.inUse()) {
-      if (!recorder.read(gateway, new View(Shape.FORK, 0), Mode.STORES).learned()) {
+      if (!recorder.read(gateway, new View(Shape.NARROW_FORK, 0), Mode.STORES).learned()) {
         return false;
       }
     }

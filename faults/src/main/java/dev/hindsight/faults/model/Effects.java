@@ -34,12 +34,18 @@ public final class Effects {
         }
       }
       case Change.LoadFixtures _ -> {
-        for (int key = 0; key < Forks.KEYS; key++) {
-          effects.add(new View(Shape.FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
-          effects.add(new View(Shape.RARE_FORK, key), Digest.ofNumber(Forks.sharedEnds(key)));
+        for (int key = 0; key < Forks.WIDE.keys(); key++) {
+          effects.add(new View(Shape.FORK, key), Digest.ofNumber(Forks.WIDE.sharedEnds(key)));
+          effects.add(new View(Shape.RARE_FORK, key), Digest.ofNumber(Forks.WIDE.sharedEnds(key)));
         }
         for (int item = 0; item < Tags.ITEMS; item++) {
           effects.add(Tags.viewOf(item), Digest.ofNumber(Tags.AT_FIRST));
+        }
+      }
+      case Change.LoadNarrowForks _ -> {
+        for (int key = 0; key < Forks.NARROW.keys(); key++) {
+          effects.add(
+              new View(Shape.NARROW_FORK, key), Digest.ofNumber(Forks.NARROW.sharedEnds(key)));
         }
       }
       case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
@@ -83,6 +89,7 @@ public final class Effects {
       case Change.Enlist(int group) -> List.of(group);
       case Change.Setup _,
           Change.LoadFixtures _,
+          Change.LoadNarrowForks _,
           Change.LoadRoll _,
           Change.Retag _,
           Change.Ballast _,
@@ -100,7 +107,7 @@ public final class Effects {
     return switch (view.shape()) {
       case JOIN, PARTS, ENTRY, SCAN, ROLL, HOMES, REACH, BALLAST, STOCK, NOTHING ->
           Digest.ofRow(row);
-      case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, TAGS ->
+      case COUNT, COUNT_EXISTS, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case BALANCES -> {

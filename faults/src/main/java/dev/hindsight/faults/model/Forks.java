@@ -7,68 +7,86 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Data on which the best plan cannot be told from counts. A fork leads to a hub of thousands of
- * ends on one side, and to a twig of two on the other. Counts favour following the left side first,
- * so where the hub is on the left there is much to learn, and what is learned is far worse than the
- * baseline where it is on the right.
+ * Data on which the best plan cannot be told from counts. A fork leads to a hub of many ends on one
+ * side, and to a twig of two on the other. Counts favour following the left side first, so where
+ * the hub is on the left there is much to learn, and what is learned is far worse than the baseline
+ * where it is on the right.
  */
-public final class Forks {
+public enum Forks {
+  /** Hubs of thousands, which a query can notice and go around by itself. */
+  WIDE("", 1000, 1500, 3000, 0),
+  /** Hubs too short for that, so that only history helps. The right one's ends have long names. */
+  NARROW("narrow/", 100, 180, 230, 4000);
+
   /** The left side is in the first store, and the right in the second. */
   public enum Side {
-    LEFT(1500),
-    RIGHT(3000);
-
-    private final int hubEnds;
-
-    Side(int hubEnds) {
-      this.hubEnds = hubEnds;
-    }
+    LEFT,
+    RIGHT
   }
 
-  private static final int FAMILY = 1000;
-  static final int KEYS = 2 * FAMILY;
+  private final String base;
+  private final int family;
+  private final int leftEnds;
+  private final int rightEnds;
+  private final String padding;
 
-  private Forks() {}
+  Forks(String base, int family, int leftEnds, int rightEnds, int paddingCharacters) {
+    this.base = "~" + base;
+    this.family = family;
+    this.leftEnds = leftEnds;
+    this.rightEnds = rightEnds;
+    padding = "x".repeat(paddingCharacters);
+  }
+
+  int keys() {
+    return 2 * family;
+  }
 
   /** A fork whose hub is on that side. */
-  public static int key(Side heavy, SplittableRandom random) {
-    return heavy.ordinal() * FAMILY + random.nextInt(FAMILY);
+  public int key(Side heavy, SplittableRandom random) {
+    return heavy.ordinal() * family + random.nextInt(family);
   }
 
   /** Any query but one about a fork needs every store. */
   public static List<String> storesNeeded(View view, List<String> stores) {
-    boolean isFork = view.shape() == Shape.FORK || view.shape() == Shape.RARE_FORK;
+    boolean isFork = List.of(Shape.FORK, Shape.RARE_FORK, Shape.NARROW_FORK).contains(view.shape());
     return isFork ? stores.stream().limit(Side.values().length).toList() : stores;
   }
 
-  static String pattern(long key) {
+  String pattern(long key) {
     return "{<~fork/%d> <~LEFT> ?l; <~RIGHT> ?r. ?l <~LEFT-end> ?end. ?r <~RIGHT-end> ?end}"
-        .formatted(key);
+        .formatted(key)
+        .replace("~", base);
   }
 
   /** The hub has a twig's first end, and for half of the twigs the second too. */
-  static int sharedEnds(int key) {
-    return key % FAMILY < FAMILY / 2 ? 2 : 1;
+  int sharedEnds(int key) {
+    return key % family < family / 2 ? 2 : 1;
   }
 
-  static List<String> triples(Side side) {
+  List<String> triples(Side side) {
     List<String> triples = new ArrayList<>();
-    for (int end = 0; end < side.hubEnds; end++) {
+    for (int end = 0; end < hubEnds(side); end++) {
       triples.add(end("hub/" + side, side, side, end));
     }
-    for (int key = 0; key < KEYS; key++) {
-      Side heavy = key < FAMILY ? Side.LEFT : Side.RIGHT;
+    for (int key = 0; key < keys(); key++) {
+      Side heavy = key < family ? Side.LEFT : Side.RIGHT;
       String next = heavy == side ? "hub/" + side : "twig/" + key;
       triples.add("<~fork/%d> <~%s> <~%s>".formatted(key, side, next));
       if (heavy != side) {
-        triples.add(end(next, side, heavy, key % FAMILY));
-        triples.add(end(next, side, heavy, key % FAMILY + heavy.hubEnds - FAMILY / 2));
+        triples.add(end(next, side, heavy, key % family));
+        triples.add(end(next, side, heavy, key % family + hubEnds(heavy) - family / 2));
       }
     }
-    return triples;
+    return triples.stream().map(triple -> triple.replace("~", base)).toList();
   }
 
-  private static String end(String from, Side side, Side family, int end) {
-    return "<~%s> <~%s-end> <~end/%s/%d>".formatted(from, side, family, end);
+  private int hubEnds(Side side) {
+    return side == Side.LEFT ? leftEnds : rightEnds;
+  }
+
+  private String end(String from, Side side, Side heavy, int end) {
+    return "<~%s> <~%s-end> <~end/%s/%s%d>"
+        .formatted(from, side, heavy, heavy == Side.RIGHT ? padding : "", end);
   }
 }

@@ -82,8 +82,9 @@ public final class Requests {
       case GRAPH_GET -> "";
       case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
       case ROLL -> expand(Roll.QUERY);
-      case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.pattern(key));
-      case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.pattern(key));
+      case FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.WIDE.pattern(key));
+      case NARROW_FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.NARROW.pattern(key));
+      case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.WIDE.pattern(key));
     };
   }
 
@@ -129,6 +130,7 @@ public final class Requests {
               (removed.count() == 0 ? "" : "DELETE DATA " + block(quads(removed)) + ";\n")
                   + ("INSERT DATA " + block(with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
+          case Change.LoadNarrowForks _ -> lines(with(receipt, quads(Forks.NARROW)));
           case Change.LoadRoll(int part) ->
               lines(with(receipt, Roll.triples(part).map(triple -> quad(0, triple)).toList()));
           case Change.Retag(int gaining, int losing) ->
@@ -210,11 +212,16 @@ public final class Requests {
     return "SELECT (COUNT(*) AS ?a) {" + member(group, "?member") + "}";
   }
 
-  private List<Quad> fixtures() {
+  private List<Quad> quads(Forks forks) {
     List<Quad> quads = new ArrayList<>();
     for (Forks.Side side : Forks.Side.values()) {
-      Forks.triples(side).forEach(triple -> quads.add(quad(side.ordinal(), triple)));
+      forks.triples(side).forEach(triple -> quads.add(quad(side.ordinal(), triple)));
     }
+    return quads;
+  }
+
+  private List<Quad> fixtures() {
+    List<Quad> quads = quads(Forks.WIDE);
     for (int item = 0; item < Tags.ITEMS; item++) {
       Tags.inFirstStore(item).forEach(triple -> quads.add(quad(0, triple)));
       quads.add(quad(1, Tags.repeated(item)));
