@@ -256,3 +256,36 @@ after a planner's death, on a shared machine, did not recur on a quiet one (12 a
   queries a second. A light query waits for the loop many times, and each wait costs one slice of
   the heavy one. Having long fibers sleep 5 ms between slices, in a trial, brought the median to
   about 7 ms and left the p99 near five times its usual value. See [time-slicing](time-slicing.md).
+
+## One budget, and three causes that were elsewhere
+
+Twelve of sixteen independent fault runs had 429s that took over 3 s, or 504s in their place. To make that repeatable, the first seconds of seeds 9503 (four gateway nodes) and 9501
+(six nodes at the usual rates) ran on two cores, with the checker. Each row is one run of each and adds to the last, so only large differences mean anything.
+
+| | 9503: late 429s, other failures | 9501 |
+|---|---|---|
+| 3cd6e8a | 1, 4 | over 250, over 40 in a longer run |
+| One budget, and the write gate | 26, 1 | 50, 5 |
+| The ledger keeps its leader | 38, 2 | 988, 0 |
+| The checker warms its own client | 0, 0 | 44, 0 |
+
+**The late 429s were mostly the checker's.** We had guessed that updates waited in one lane after another. A temporary build put the gateway's own time, and the kernel's time since the request's last byte, into each refusal.
+For 25,000 refusals the checker measured 0.7 s at the median and 7.1 s at most, the gateway 0 and 1.3 s, and the kernel 0.1 and 1.6 s. The checker's cold client shares two carrier threads with its proxies, and was seconds behind.
+Platform threads for it starved the cluster so that the run could not begin. It now sends 4,000 requests to a dummy server first. On two cores at the usual rates it is still late, by up to 0.5 s.
+
+**The 10 s writes were an election storm.** All of a run's first writes ended at the same moment, after five changes of leader in 9 s. A leader stepped down when no majority replied in 0.65 s, which on starved cores
+is ordinary, and each election was slower still. Members now bear silence for eight times the third slowest answer of the last 10 s, up to 2.5 s more. Only answers count, so a dead or cut-off peer adds nothing on a healthy machine.
+Both runs then had one change of leader. The price is a slower hand-over from a paused leader when the machines are also starved.
+
+**The gateway could be late too**, by its code: the first lane took every request for new however long its body had taken, each holder began a new wait, and replicas were called overloaded after 1.5 and 4 s.
+Now one second counts from arrival, over lanes, holders and replicas. A request whose body is still coming is screened at its head. After that second nothing refuses it: lanes always take it, a replica that is answering
+others is waited for, and any other want of room starts its work again. Uploads and answers that have begun to stream cannot start again.
+
+A replica that refuses by its own queue was not built. A fragment sends a page after 5 ms, so a replica's backlog lies in round trips and sockets, where only the gateway sees it. One rule there replaced the two.
+
+**Conditional updates** were judged after their read, when it was too late. They are now judged on arrival by the patterns in their text (`WriteGate`), which replaced two older rules. Rivals on other gateways needed no message:
+while any are left, one commits in each round, and every gateway hears that commit and lets in no more. Claims in the ledger for each key were rejected on paper, since handing one over costs more than losing a round.
+Refusing plain writes too while commits were slow was tried. Nothing then timed a commit, and no write was taken for 8 s.
+
+**Slow replicas behind an idle loop.** On 16 cold machines, 46 queries a second for each gateway took 4.7 s and timed out with no refusal, since only a late loop narrowed a lane. A request that has used an eighth of its timeout
+now narrows it too, and newcomers that are as impatient are refused while late requests outnumber quick ones. Judging by a fixed time would have closed the lane to `SERVICE`. This was only simulated (`LaneTest`).

@@ -52,3 +52,5 @@ Writes that ended in 504, in the first 25 s of load. Four gateway nodes and the 
 **So the fault is rarer, and not gone.** The last column also has other changes of that hour. At the usual rates, refusals were late too, with and without the change.
 A 429 after a loss was not built: it would come seconds late, which breaks the promise of quick refusals instead. What is left needs a turn that
 holds across gateways from the first loss, one for each key.
+
+[The write gate](admission.md#one-budget-and-three-causes-that-were-elsewhere) has since replaced the first change.
