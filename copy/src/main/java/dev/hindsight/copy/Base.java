@@ -40,6 +40,9 @@ final class Base {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
+  /** An older copy serves on through such a merge, whose result may not fit. */
+  private static final long SMALL_MERGE_BYTES = 32 << 20;
+
   /** A store that is added later lies in a layer of its own, so a failure is first tried again. */
   private static final int EXTRACT_ATTEMPTS = 3;
 
@@ -148,7 +151,9 @@ final class Base {
           extractBytes >> 20,
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
       // A merge's tables and pages take about as much memory as its inputs.
-      room.makeFor(copy, extractBytes);
+      if (extractBytes > SMALL_MERGE_BYTES) {
+        room.makeFor(copy, extractBytes);
+      }
       List<Path> merged =
           files.size() <= 1
               ? files
