@@ -120,6 +120,7 @@ public final class Sources {
       for (Item item : patterns) {
         addBounds(item, bounds);
       }
+      addBoundsOfWalks(block, bounds);
       changed = false;
       for (Item item : patterns) {
         changed |= narrow(item, bounds);
@@ -162,6 +163,20 @@ public final class Sources {
 
   private void addBounds(Item item, List<Bound> bounds) {
     forVariableEnds(item, (slot, proof) -> bounds.add(new Bound(slot, proof.all())));
+  }
+
+  private void addBoundsOfWalks(Block block, List<Bound> bounds) {
+    for (Item item : block.items()) {
+      if (item.operation() instanceof Operation.Walk walk) {
+        List<Bound> known = List.copyOf(bounds);
+        for (WalkReach way : WalkReach.of(walk.closure())) {
+          known.stream()
+              .filter(bound -> bound.slot == way.fromSlot())
+              .map(bound -> way.from(bound.namespaces, catalog.summary(), allowed))
+              .forEach(reached -> bounds.add(new Bound(way.toSlot(), reached)));
+        }
+      }
+    }
   }
 
   private boolean narrow(Item item, List<Bound> bounds) {

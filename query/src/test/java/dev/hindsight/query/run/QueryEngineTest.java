@@ -232,6 +232,33 @@ class QueryEngineTest {
   }
 
   @Test
+  void whatFollowsAPathIsSoughtOnlyInStoresWithNamespacesThatItCanReach() {
+    insert(0, "m:a q 1", "m:a p n:b", "m:a label 1", "k:alone q 1", "k:alone label 0");
+    insert(1, "z:z label 9", "y:y label 8");
+    insert(2, "n:b p o:c", "o:c label 3", "o:c r 1");
+    String query = "SELECT ?n { ?x :q 1 . ?x :p* ?y . ?y :label ?n }";
+    check(query, "0", "1", "3");
+    check("SELECT ?n { ?x :q 1 . ?x :p+ ?y . ?y :label ?n }", "3");
+    check("SELECT ?n { ?x :r 1 . ?y :p* ?x . ?y :label ?n }", "1", "3");
+    check("SELECT ?n { ?x :r 1 . ?x ^:p+ ?y OPTIONAL { ?y :label ?n } }", "-", "1");
+
+    stores.kill("s1-a");
+    stores.kill("s1-b");
+    assertEquals(List.of("0", "1", "3"), text(stores.select(PREFIX + query)));
+  }
+
+  @Test
+  void aPathToANewNamespaceFindsItsStore() {
+    insert(0, "m:a q 1", "m:a p n:b");
+    insert(1, "z:z label 9");
+    insert(2, "n:b label 2");
+    String query = "SELECT ?n { ?x :q 1 . ?x :p* ?y . ?y :label ?n }";
+    check(query, "2");
+    insert(2, "n:b p z:z");
+    check(query, "2", "9");
+  }
+
+  @Test
   void aPathFromAKnownNodeNeedsOnlyItsOwnPredicateOfACopy() {
     insert(0, "a p b", "a q 1", "z r 1");
     insert(2, "b p c", "c q 1");
