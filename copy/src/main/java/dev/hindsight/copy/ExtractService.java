@@ -96,6 +96,7 @@ public final class ExtractService implements AutoCloseable {
       case LentFiles.RETURN ->
           CompletableFuture.runAsync(() -> loans.end(in.fixed()), threads)
               .thenApply(_ -> new byte[0]);
+      case TermSizes.REQUEST -> BlockingWork.call(threads, () -> TermSizes.answer(shards, in));
       case EXTRACT -> poll(in);
       default -> throw Decoder.malformed("unknown request about an extract");
     };

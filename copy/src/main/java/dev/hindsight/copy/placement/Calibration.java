@@ -4,14 +4,14 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.copy.Sizes.Measure;
-import java.util.ArrayList;
+import dev.hindsight.copy.TermSizes;
+import dev.hindsight.core.Term;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Corrects the estimates of sizes by what the gateways' builds have measured. */
 final class Calibration {
@@ -24,11 +24,13 @@ final class Calibration {
   /** What was measured of each store, by scope. The oldest first. */
   private final LinkedHashMap<CopyScope, List<Measure>> measured = new LinkedHashMap<>();
 
+  private final Map<Pieces.Piece, TermSizes> sampled = new HashMap<>();
+
   /** Takes in the builds of some scopes. */
   void learn(Collection<CopyReport> reports, List<CopyScope> scopes) {
     Map<Long, List<Measure>> now = new HashMap<>();
     for (CopyReport report : reports) {
-      if (known(report.measures()) > 0) {
+      if (report.conclusive() && known(report.measures()) > 0) {
         now.merge(report.measured(), report.measures(), (a, b) -> known(a) >= known(b) ? a : b);
       }
     }
@@ -59,6 +61,11 @@ final class Calibration {
         .reduce(Measure.NONE, Measure::plus);
   }
 
+  /** Whether a build of the scope came far enough to tell its size. */
+  boolean wasMeasured(CopyScope scope) {
+    return measured.containsKey(scope);
+  }
+
   /** By the scope's own build, as far as there was one. */
   long bytes(CopyScope scope, Catalog catalog) {
     List<Measure> own = measured.getOrDefault(scope, List.of());
@@ -66,36 +73,41 @@ final class Calibration {
         catalog, scope, store -> of(own, store).real() > 0 ? of(own, store) : total(store));
   }
 
-  /**
-   * A build tells only each store's sum, but groups differ, and together tell their pieces apart.
-   */
-  Pieces pieces(Catalog catalog, long copiedStores) {
-    Pieces pieces = new Pieces(catalog, copiedStores, store -> total(store).stretch());
-    List<Runnable> corrections = new ArrayList<>();
-    measured.forEach(
-        (scope, measures) -> {
-          BitSet held = pieces.of(scope);
-          IntStream.range(0, measures.size())
-              .filter(store -> measures.get(store).real() > 0)
-              .forEach(
-                  store -> {
-                    double bytes = Sizes.bytes(catalog, scope, store, measures.get(store));
-                    // A build of far less data than there is now says little.
-                    if (bytes < 2 * measures.get(store).real()) {
-                      corrections.add(() -> pieces.correct(held, store, bytes, STEP));
-                    }
-                  });
-        });
-    IntStream.range(0, SWEEPS).forEach(_ -> corrections.forEach(Runnable::run));
-    return pieces;
+  void sampled(int store, Map<Term, TermSizes> sizes) {
+    sizes.forEach((predicate, its) -> sampled.put(new Pieces.Piece(store, predicate), its));
   }
 
-  /** The most by which a group has turned out larger than its pieces' sizes say. */
-  double overrun(List<Group> groups, Catalog catalog, Pieces pieces) {
-    return groups.stream()
-        .map(Group::scope)
-        .filter(measured::containsKey)
-        .mapToDouble(scope -> bytes(scope, catalog) / (1.0 + pieces.bytes(pieces.of(scope))))
-        .reduce(1, Math::max);
+  /**
+   * Pieces whose sizes add up to what copies have really taken.
+   *
+   * @param held the bytes of the scopes in service
+   */
+  Pieces pieces(Catalog catalog, long copiedStores, Map<CopyScope, Long> held) {
+    Pieces pieces = new Pieces(catalog, copiedStores, sampled);
+    Map<BitSet, Long> known = new LinkedHashMap<>();
+    measured.forEach(
+        (scope, measures) -> {
+          long bytes = bytes(scope, catalog);
+          // A build of far less data than there is now says little, and so does a part of one.
+          if (bytes < 2 * known(measures)) {
+            known.put(pieces.of(scope), bytes);
+          }
+        });
+    Map<BitSet, Long> current = new LinkedHashMap<>();
+    held.forEach((scope, bytes) -> current.put(pieces.of(scope), bytes));
+    Map<BitSet, Long> telling = current.isEmpty() ? known : current;
+    pieces.stretch(
+        new Measure(
+                telling.keySet().stream().mapToDouble(pieces::bytes).sum(),
+                telling.values().stream().mapToDouble(Long::doubleValue).sum())
+            .stretch());
+    for (int sweep = 0; sweep < SWEEPS; sweep++) {
+      // A former copy may have grown since, so it only says how large its pieces are at least.
+      known.forEach(
+          (some, bytes) ->
+              pieces.correct(some, (double) Math.max(bytes, pieces.bytes(some)), STEP));
+      telling.forEach((some, bytes) -> pieces.correct(some, (double) bytes, STEP));
+    }
+    return pieces;
   }
 }

@@ -38,6 +38,11 @@ public record CopyReport(
     return Term.hash(out.array(), 0, out.size());
   }
 
+  /** Whether it cannot hold everything, or may soon not. */
+  boolean isNearlyFull() {
+    return limitBytes > 0 && (!allFits || bytes > Headroom.FILLED * limitBytes);
+  }
+
   Encoder encode(Encoder out) {
     return out.number(limitBytes)
         .signed(copiedStores)

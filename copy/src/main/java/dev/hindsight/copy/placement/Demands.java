@@ -33,6 +33,7 @@ public final class Demands {
   private final Sightings sightings = new Sightings();
   private final List<CopyScope> oneOffs = new ArrayList<>();
   private long oneOffCount;
+  private volatile boolean nearlyFull;
 
   /** It is kept only from a shape's second sighting, so that most of what is made dies young. */
   public ShapeDemand of(Shape shape, long stores, Catalog catalog) {
@@ -49,6 +50,15 @@ public final class Demands {
       entries.put(key, new Entry(demand, 4 + outline.items()));
     }
     return demand;
+  }
+
+  /** Whether queries are counted although the copy holds everything, since it soon may not. */
+  public boolean isNearlyFull() {
+    return nearlyFull;
+  }
+
+  void nearlyFull(boolean nearly) {
+    nearlyFull = nearly;
   }
 
   /** Counts one query. */

@@ -12,8 +12,8 @@ final class GroupCosts {
   /** Processor time over all nodes, where a query on its gateway's own copy takes 1. */
   private static final double FORWARDED_COST = 1.7;
 
-  /** As on one-core machines. Such queries also make the slowest hundredth. */
-  private static final double STORES_COST = 20;
+  /** It is 20 on one-core machines, but such queries also make the slowest hundredth. */
+  private static final double STORES_COST = 60;
 
   /** What it costs if the busiest gateway runs one more fair share than the others. */
   private static final double IMBALANCE_COST = 0.5;

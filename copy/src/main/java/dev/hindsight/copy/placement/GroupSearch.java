@@ -13,7 +13,7 @@ final class GroupSearch {
   private static final int MOST_GROUPS = 16;
 
   /** What a shape may be worth in a second group. Little room wants little. */
-  private static final double[] AGAIN = {0.002, 0.01, 0.04};
+  private static final double[] AGAIN = {0.001, 0.005, 0.025};
 
   /** How many of the present groups may be packed anew. */
   private static final int[] REPACKED = {0, 1, 2, 4, MOST_GROUPS};

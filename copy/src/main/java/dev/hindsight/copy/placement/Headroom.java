@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  */
 final class Headroom {
   /** Of a gateway's limit. The rest is for growth, and for bulk loads on their way in. */
-  static final double FILLED = 0.92;
+  static final double FILLED = 0.93;
 
   private static final double LEAST_FILLED = 0.6;
   private static final double LESS_FOR_EACH_OUTGROWING = 0.1;
@@ -37,7 +37,9 @@ final class Headroom {
   /** Takes in one round's reports. */
   void hear(Collection<CopyReport> reports) {
     held =
-        reports.stream().collect(Collectors.toMap(CopyReport::held, CopyReport::bytes, Math::min));
+        reports.stream()
+            .filter(report -> report.bytes() > 0)
+            .collect(Collectors.toMap(CopyReport::held, CopyReport::bytes, Math::min));
     held.forEach(
         (print, bytes) -> least.putLast(print, Math.min(bytes, least.getOrDefault(print, bytes))));
     while (least.size() > held.size() + MOST_FORMER_SCOPES) {

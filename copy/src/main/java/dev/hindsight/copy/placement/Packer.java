@@ -157,13 +157,15 @@ final class Packer {
     long left = roomBytes - pieces.bytes(held);
     for (int piece :
         IntStream.range(0, pieces.count())
-            .filter(piece -> !held.get(piece) && !pieces.isRestOfStore(piece))
+            .filter(piece -> !held.get(piece) && pieces.isPredicate(piece))
             .boxed()
             .sorted(Comparator.comparingDouble(piece -> -wanted[piece] / weight(piece)))
             .toList()) {
-      if (pieces.bytes(piece) <= left) {
-        held.set(piece);
-        left -= pieces.bytes(piece);
+      long bytes =
+          pieces.with(piece).filter(each -> !held.get(each)).mapToLong(pieces::bytes).sum();
+      if (bytes <= left) {
+        pieces.with(piece).forEach(held::set);
+        left -= bytes;
       }
     }
     return held;

@@ -1,35 +1,63 @@
 package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.CopyScope;
-import dev.hindsight.copy.Sizes;
+import dev.hindsight.copy.TermSizes;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers what a copy can hold: each predicate of each store. A further piece of no size for each
  * store stands for the predicates that it has yet to get.
+ *
+ * <p>Many predicates name the same things, which a copy holds once. So the terms of a namespace are
+ * a piece too, which comes with every predicate that uses much of it.
  */
 final class Pieces {
-  private record Piece(int store, @Nullable Term predicate) {}
+  private static final double BYTES_PER_TRIPLE = 5.2;
+  private static final double BYTES_PER_KEY = 2.1;
+  private static final int LITERALS = Term.string("").namespace();
+
+  /** A predicate that uses less of a namespace pays for its own terms. */
+  private static final double LEAST_SHARE = 0.25;
+
+  /** Literals and small ends are shared more than the sum knows. */
+  private static final double USUAL_STRETCH = 0.9;
+
+  private static final int[] NONE = {};
+
+  record Piece(int store, @Nullable Term predicate) {}
+
+  /** The subjects or the objects of a piece. */
+  private record End(int piece, long terms, double bytesEach) {}
 
   private final Catalog catalog;
   private final long copiedStores;
   private final List<Piece> pieces = new ArrayList<>();
   private final Map<Piece, Integer> numbers = new HashMap<>();
-  private final long[] bytes;
 
-  /** The function gives each store's real bytes over their estimate. */
-  Pieces(Catalog catalog, long copiedStores, IntToDoubleFunction stretch) {
+  /** By piece, and then for each namespace. */
+  private long[] bytes;
+
+  private final int[][] namespaces;
+
+  Pieces(Catalog catalog, long copiedStores, Map<Piece, TermSizes> sampled) {
     this.catalog = catalog;
     this.copiedStores = copiedStores & catalog.layout().allStores();
     TreeSet<Term> predicates = new TreeSet<>(catalog.summary().predicates());
@@ -42,16 +70,66 @@ final class Pieces {
       }
     }
     pieces.forEach(piece -> numbers.put(piece, numbers.size()));
-    bytes =
-        pieces.stream()
-            .mapToLong(
-                piece ->
-                    piece.predicate == null
-                        ? 0
-                        : (long)
-                            (stretch.applyAsDouble(piece.store)
-                                * Sizes.estimate(catalog, piece.store, piece.predicate)))
-            .toArray();
+    bytes = new long[pieces.size()];
+    namespaces = new int[pieces.size()][];
+    Arrays.fill(namespaces, NONE);
+    Map<ByteBuffer, List<End>> ends = new LinkedHashMap<>();
+    for (int number = 0; number < pieces.size(); number++) {
+      estimate(number, sampled.getOrDefault(pieces.get(number), TermSizes.USUAL), ends);
+    }
+    ends.values().forEach(this::share);
+    stretch(USUAL_STRETCH);
+  }
+
+  /** Counts a piece's rows and literals, and lists its other ends. */
+  private void estimate(int number, TermSizes sizes, Map<ByteBuffer, List<End>> ends) {
+    int store = pieces.get(number).store;
+    Term predicate = pieces.get(number).predicate;
+    if (predicate == null) {
+      return;
+    }
+    Counts counts = catalog.counts(store, predicate);
+    End subjects = new End(number, counts.subjects().distinct(), sizes.subject());
+    End objects = new End(number, counts.objects().distinct(), sizes.object());
+    bytes[number] =
+        (long)
+            (BYTES_PER_TRIPLE * counts.triples()
+                + BYTES_PER_KEY * (subjects.terms + objects.terms));
+    ends.computeIfAbsent(
+            keyOf(catalog.summary().subjects(store, predicate)), _ -> new ArrayList<>())
+        .add(subjects);
+    Namespaces named = catalog.summary().objects(store, predicate);
+    if (named.contains(LITERALS)) {
+      bytes[number] += (long) (objects.terms * objects.bytesEach);
+    } else {
+      ends.computeIfAbsent(keyOf(named), _ -> new ArrayList<>()).add(objects);
+    }
+  }
+
+  private static ByteBuffer keyOf(Namespaces some) {
+    Encoder out = new Encoder();
+    some.encode(out);
+    return ByteBuffer.wrap(out.toBytes());
+  }
+
+  private void share(List<End> ends) {
+    End largest = Collections.max(ends, Comparator.comparingLong(End::terms));
+    boolean shared = ends.size() > 1 && largest.terms > 0;
+    int number = bytes.length;
+    if (shared) {
+      bytes = Arrays.copyOf(bytes, number + 1);
+      bytes[number] = (long) (largest.terms * largest.bytesEach);
+    }
+    for (End end : ends) {
+      if (shared && end.terms >= LEAST_SHARE * largest.terms) {
+        namespaces[end.piece] =
+            IntStream.concat(Arrays.stream(namespaces[end.piece]), IntStream.of(number))
+                .distinct()
+                .toArray();
+      } else {
+        bytes[end.piece] += (long) (end.terms * end.bytesEach);
+      }
+    }
   }
 
   int count() {
@@ -66,18 +144,25 @@ final class Pieces {
     return some.stream().mapToLong(piece -> bytes[piece]).sum();
   }
 
-  /** Whether a piece is of use only with all the others of its store. */
-  boolean isRestOfStore(int piece) {
-    return pieces.get(piece).predicate == null;
+  /** False for a piece that is of use only together with others. */
+  boolean isPredicate(int piece) {
+    return piece < pieces.size() && pieces.get(piece).predicate != null;
   }
 
-  /** Moves the sizes of a store's pieces in a scope part of the way to a sum that was measured. */
-  void correct(BitSet held, int store, double measuredBytes, double part) {
-    int[] own = held.stream().filter(piece -> pieces.get(piece).store == store).toArray();
-    double missing = measuredBytes - Arrays.stream(own).mapToLong(this::bytes).sum();
-    double squares =
-        Arrays.stream(own).mapToDouble(piece -> Math.pow((double) bytes[piece], 2)).sum();
-    for (int piece : own) {
+  /** A predicate's piece, and those that come with it. */
+  IntStream with(int piece) {
+    return IntStream.concat(IntStream.of(piece), Arrays.stream(namespaces[piece]));
+  }
+
+  void stretch(double factor) {
+    Arrays.setAll(bytes, piece -> (long) (factor * bytes[piece]));
+  }
+
+  /** Moves the sizes of some pieces part of the way to a sum that was measured. */
+  void correct(BitSet held, double measuredBytes, double part) {
+    double missing = measuredBytes - bytes(held);
+    double squares = held.stream().mapToDouble(piece -> Math.pow((double) bytes[piece], 2)).sum();
+    for (int piece : held.stream().toArray()) {
       // The larger a piece, the more it can be wrong by.
       double step = part * missing * Math.pow((double) bytes[piece], 2) / Math.max(1, squares);
       bytes[piece] = Math.max(bytes[piece] / 2, bytes[piece] + (long) step);
@@ -106,6 +191,7 @@ final class Pieces {
                 }
               }
             });
+    Arrays.stream(held.stream().toArray()).flatMap(this::with).forEach(held::set);
     return held;
   }
 
@@ -113,10 +199,14 @@ final class Pieces {
    * It holds a predicate of the stores that lack it too, so that a first write there is covered.
    */
   CopyScope scope(BitSet held) {
+    List<Piece> own = held.get(0, pieces.size()).stream().mapToObj(pieces::get).toList();
     long wholeStores =
-        held.stream().filter(this::isRestOfStore).mapToLong(at -> 1L << pieces.get(at).store).sum();
+        own.stream()
+            .filter(piece -> piece.predicate == null)
+            .mapToLong(piece -> 1L << piece.store)
+            .sum();
     Map<Term, Long> named = new HashMap<>();
-    for (Piece piece : held.stream().mapToObj(pieces::get).toList()) {
+    for (Piece piece : own) {
       if (piece.predicate != null && (wholeStores >>> piece.store & 1) == 0) {
         long lacking = copiedStores & ~catalog.summary().stores(piece.predicate);
         named.merge(piece.predicate, 1L << piece.store | lacking, (a, b) -> a | b);

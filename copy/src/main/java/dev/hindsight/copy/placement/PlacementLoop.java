@@ -2,14 +2,19 @@ package dev.hindsight.copy.placement;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.copy.TermSizes;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +34,9 @@ public final class PlacementLoop implements AutoCloseable {
   private final Placer placer;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Background.threads("placement"));
+
+  /** By store, how many triples it had when its terms were sampled. */
+  private final Map<Integer, Long> sampledTriples = new HashMap<>();
 
   /** Whether the catalog is known to hold no groups. */
   private boolean withdrawn;
@@ -86,8 +94,15 @@ public final class PlacementLoop implements AutoCloseable {
     }
     Catalog catalog = Fiber.await(ledger.snapshot());
     Groups present = GroupSettings.read(catalog.settings());
+    if (placer.isCramped()) {
+      sample(catalog);
+    }
     Groups next = placer.decide(catalog, present);
     if (!next.equals(present)) {
+      // A search can take so long that another planner has taken over.
+      if (!present.equals(GroupSettings.read(Fiber.await(ledger.snapshot()).settings()))) {
+        return;
+      }
       for (Change change : GroupSettings.write(next, catalog.settings(), catalog.version())) {
         Fiber.await(ledger.amend(change));
       }
@@ -96,6 +111,32 @@ public final class PlacementLoop implements AutoCloseable {
       }
     }
     withdrawn = next.all().isEmpty();
+  }
+
+  /** Asks about the terms of the stores that have changed much. A silent one is asked again. */
+  private void sample(Catalog catalog) {
+    Map<Integer, CompletableFuture<Map<Term, TermSizes>>> answers = new HashMap<>();
+    for (Store store : catalog.layout().stores()) {
+      long before = sampledTriples.getOrDefault(store.id(), 0L);
+      if (Math.abs(triples(catalog, store.id()) - before) > before / 4
+          && !catalog.layout().shardsOf(store.id()).isEmpty()) {
+        answers.put(store.id(), TermSizes.ask(network, catalog, store.id()));
+      }
+    }
+    answers.forEach(
+        (store, answer) -> {
+          Map<Term, TermSizes> sizes = Fiber.await(answer.exceptionally(_ -> Map.of()));
+          if (!sizes.isEmpty()) {
+            placer.sampled(store, sizes);
+            sampledTriples.put(store, triples(catalog, store));
+          }
+        });
+  }
+
+  private static long triples(Catalog catalog, int store) {
+    return catalog.summary().predicates().stream()
+        .mapToLong(predicate -> catalog.counts(store, predicate).triples())
+        .sum();
   }
 
   @Override

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
+import dev.hindsight.copy.TermSizes;
+import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,17 +24,14 @@ final class Placer {
   /** A group that a build has found past this share of the limit is packed anew. */
   private static final double OUTGROWN = 0.99;
 
-  /** A build that has measured only some stores says little, and is worth going on with. */
-  private static final double SURELY_OUTGROWN = 1.3;
+  /** Until then its size is a guess, and a build is worth going on with. */
+  private static final double SURELY_OUTGROWN = 1.1;
 
   /** What a change must save for ending every copy: at least, for each GiB, and during builds. */
   private static final double REBUILD_SAVING = 0.08;
 
   private static final double REBUILD_SAVING_PER_GIB = 0.25;
   private static final double REBUILD_SAVING_WHILE_BUILDING = 0.5;
-
-  /** The spare room absorbs so much of an estimate's error. */
-  private static final double USUAL_OVERRUN = 1.05;
 
   /** A gateway that is silent for fewer rounds is only paused or restarting. */
   static final int ROUNDS_UNTIL_GONE = 36;
@@ -82,6 +82,16 @@ final class Placer {
     fresh.addAll(traffic);
   }
 
+  /** Takes in the sizes of a store's terms. */
+  void sampled(int store, Map<Term, TermSizes> sizes) {
+    calibration.sampled(store, sizes);
+  }
+
+  /** Whether some gateway cannot hold everything, or may soon not. */
+  boolean isCramped() {
+    return reports.values().stream().anyMatch(CopyReport::isNearlyFull);
+  }
+
   /** Whether no gateway has run out of room or been sent a query that its copy did not cover. */
   boolean isIdle() {
     return fresh.seen().isEmpty()
@@ -115,13 +125,17 @@ final class Placer {
             .mapToLong(gateway -> report(gateway).limitBytes())
             .min()
             .orElseThrow();
-    Pieces pieces = calibration.pieces(catalog, copiedStores);
+    Map<CopyScope, Long> held = new LinkedHashMap<>();
+    for (Group group : present.all()) {
+      headroom.bytes(group.scope()).ifPresent(bytes -> held.put(group.scope(), bytes));
+    }
+    Pieces pieces = calibration.pieces(catalog, copiedStores, held);
     Seating seating = new Seating(cramped, zones);
     List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
     List<CopyScope> sound =
         seated.stream()
             .map(Group::scope)
-            .filter(scope -> pieces.mayCopy(scope) && fits(scope, catalog, limit))
+            .filter(scope -> pieces.mayCopy(scope) && fits(scope, pieces, catalog, limit))
             .toList();
     String fault = fault(seated, sound, seating);
 
@@ -141,12 +155,7 @@ final class Placer {
     GroupSearch search =
         new GroupSearch(new GroupCosts(history, pieces), seating, seated, rebuildSaving);
     if (fault != null || isSearchDue(search)) {
-      long room =
-          (long)
-              (headroom.filled()
-                  * limit
-                  * Math.min(1, USUAL_OVERRUN / calibration.overrun(seated, catalog, pieces)));
-      List<Group> best = search.best(sound, room);
+      List<Group> best = search.best(sound, (long) (headroom.filled() * limit));
       proposal = search.isWorthChangingTo(best) ? best : null;
       searchedCost = search.presentCost();
       roundsSinceSearch = 0;
@@ -203,14 +212,13 @@ final class Placer {
     return requireNonNull(reports.get(gateway));
   }
 
-  private boolean fits(CopyScope scope, Catalog catalog, long limit) {
+  private boolean fits(CopyScope scope, Pieces pieces, Catalog catalog, long limit) {
     if (headroom.bytes(scope).isPresent()) {
       return !headroom.isOutgrown(scope, limit);
     }
-    long print = CopyReport.print(scope);
-    boolean certain =
-        reports.values().stream().anyMatch(each -> each.measured() == print && each.conclusive());
-    return calibration.bytes(scope, catalog) <= (certain ? OUTGROWN : SURELY_OUTGROWN) * limit;
+    return calibration.wasMeasured(scope)
+        ? calibration.bytes(scope, catalog) <= OUTGROWN * limit
+        : pieces.bytes(pieces.of(scope)) <= SURELY_OUTGROWN * limit;
   }
 
   /**

@@ -79,7 +79,9 @@ public final class Reporter {
   /** It takes a few milliseconds at most. */
   public byte[] answer(byte[] request) {
     int asker = new Decoder(request).natural();
-    Encoder out = report().encode(new Encoder());
+    CopyReport report = report();
+    demands.nearlyFull(report.isNearlyFull());
+    Encoder out = report.encode(new Encoder());
     if (asker > 0) {
       if (!follows(asker)) {
         throw new HindsightException(ErrorCode.NOT_READY, "another planner places the copies");

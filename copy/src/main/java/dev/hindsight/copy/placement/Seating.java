@@ -3,6 +3,7 @@ package dev.hindsight.copy.placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +32,21 @@ final class Seating {
   }
 
   private int leastHolders() {
-    return Math.min(gateways.size(), Math.max(2, zonesEach));
+    return Math.min(gateways.size(), 2);
   }
 
   /** So many can each have their least holders, and outlive the loss of any zone. */
   int mostGroups() {
-    long largestZone =
-        gateways.stream()
-            .collect(Collectors.groupingBy(this::zone, Collectors.counting()))
-            .values()
-            .stream()
-            .reduce(0L, Math::max);
-    int byNumber = gateways.size() / leastHolders();
+    long largestZone = byZone().values().stream().reduce(0L, Math::max);
+    // Some are left over, so that the last group too finds a second zone.
+    int byNumber =
+        zonesEach < MOST_ZONES ? gateways.size() / leastHolders() : 2 * gateways.size() / 5;
     return zonesEach < 2 ? byNumber : (int) Math.min(byNumber, gateways.size() - largestZone);
+  }
+
+  private Map<String, Long> byZone() {
+    return gateways.stream()
+        .collect(Collectors.groupingBy(this::zone, HashMap::new, Collectors.counting()));
   }
 
   /** Whether a group with these holders outlives the loss of a gateway, or of a zone. */
@@ -71,6 +74,7 @@ final class Seating {
   List<List<String>> seat(int[] seats, List<List<String>> incumbents) {
     Set<String> free = new LinkedHashSet<>(gateways);
     Set<String> settled = incumbents.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Map<String, Long> left = byZone();
     List<List<String>> holders = new ArrayList<>();
     incumbents.forEach(_ -> holders.add(new ArrayList<>()));
     int mostSeats = Arrays.stream(seats).max().orElse(0);
@@ -89,11 +93,13 @@ final class Seating {
                 .min(
                     Comparator.<String>comparingLong(
                             gateway -> own.stream().filter(inZoneOf(gateway)).count())
-                        .thenComparing(settled::contains))
+                        .thenComparing(settled::contains)
+                        .thenComparingLong(gateway -> -left.getOrDefault(zone(gateway), 0L)))
                 .ifPresent(
                     gateway -> {
                       own.add(gateway);
                       free.remove(gateway);
+                      left.merge(zone(gateway), -1L, Long::sum);
                     });
           }
         }

@@ -137,7 +137,7 @@ public final class Forwarder {
       return null;
     }
     Coverage own = backend.copy().at(known).coverage();
-    if ((known.layout().allStores() & ~own.stores(null)) == 0) {
+    if ((known.layout().allStores() & ~own.stores(null)) == 0 && !demands.isNearlyFull()) {
       return null;
     }
     Asked asked = new Asked(kind, call, text, parsed, dataset);
