@@ -9,6 +9,7 @@ import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Planner;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
 import java.util.Iterator;
@@ -156,7 +157,8 @@ final class Selector {
     if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
       return selection;
     }
-    return shared.get().bySignature().isEmpty()
+    // On a copy the join mends its own order, so a plan that no trial has borne out gains little.
+    return shared.get().bySignature().isEmpty() || ShapeClass.isOnCopy(cell.shapeClass())
         ? selection
         : predicted(cell, selection, "the history of other shapes predicts");
   }

@@ -54,6 +54,15 @@ final class ConjunctionMembers {
     return plan.members().get(member);
   }
 
+  /** The most rows that a member which reads no index gives for a row; 0 for any other member. */
+  int inlineRows(int member) {
+    return switch (get(member).plan()) {
+      case Plan.Filter _, Plan.Bind _ -> 1;
+      case Plan.Values values -> values.rows().size();
+      default -> 0;
+    };
+  }
+
   long mentions(int member) {
     return mentions[member];
   }

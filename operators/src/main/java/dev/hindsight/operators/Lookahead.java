@@ -138,6 +138,7 @@ final class Lookahead {
     for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
       int member = Long.numberOfTrailingZeros(firsts);
       if (member == first
+          || members.inlineRows(member) > 0
           || (members.operators[member] instanceof MatchOperator pattern && pattern.isAnchored())) {
         offer(start.then(member), member);
       }
@@ -192,8 +193,9 @@ final class Lookahead {
       Prospect start = start(scouts, count);
       for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
         int member = Long.numberOfTrailingZeros(firsts);
-        // Scouts see nothing past a member that is no pattern, so only experience speaks for that.
+        // Scouts see nothing past a path or a union, so only experience speaks for that.
         if (members.operators[member] instanceof MatchOperator
+            || members.inlineRows(member) > 0
             || hubs.stream().anyMatch(hub -> hub.first == member)) {
           offer(start.then(member), member);
         }

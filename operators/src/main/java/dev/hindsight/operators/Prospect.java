@@ -3,7 +3,6 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +90,8 @@ final class Prospect {
     if (isKnown && operator instanceof MatchOperator pattern) {
       return then(next, scouts.at(next, pattern, columns, !members.isLeaf(next, placed)));
     }
-    if (isKnown && operator instanceof FilterOperator) {
-      BitSet passing = scouts.passing(operator, columns, weights);
-      long alive = Arrays.stream(weights).filter(weight -> weight > 0).count();
-      Prospect fewer = new Prospect(this, next, (passing.cardinality() + 0.5) / (alive + 1), 1);
-      if (!passing.isEmpty()) {
-        fewer.weigh(scout -> passing.get(scout) ? 1 : 0);
-      }
-      return fewer;
+    if (isKnown && members.inlineRows(next) > 0) {
+      return thenInline(next);
     }
     boolean isFlat = operator instanceof MatchOperator || operator instanceof FilterOperator;
     Prospect longer =
@@ -109,22 +102,41 @@ final class Prospect {
 
   private Prospect then(int next, Finding finding) {
     long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
+    IntToLongFunction matches = scout -> Math.min(most, finding.degrees[scout]);
+    Prospect longer = new Prospect(this, next, fanOut(matches), 1);
+    if (members.isLeaf(next, placed)) {
+      longer.weigh(matches);
+    } else {
+      longer.untaken = finding;
+    }
+    return longer;
+  }
+
+  private Prospect thenInline(int next) {
+    long[] degrees = new long[weights.length];
+    int[][] values =
+        scouts.through(
+            members.operators[next], columns, weights, members.inlineRows(next), degrees);
+    Prospect longer = new Prospect(this, next, fanOut(scout -> degrees[scout]), 1);
+    if (members.fresh(next, placed) == 0) {
+      longer.weigh(scout -> degrees[scout]);
+    } else {
+      longer.goOn(values, degrees);
+    }
+    return longer;
+  }
+
+  private double fanOut(IntToLongFunction matches) {
     double before = 0;
     double after = 0;
     int alive = 0;
     for (int scout = 0; scout < weights.length; scout++) {
       before += weights[scout];
-      after += weights[scout] * Math.min(most, finding.degrees[scout]);
+      after += weights[scout] * matches.applyAsLong(scout);
       alive += weights[scout] > 0 ? 1 : 0;
     }
     // That no scout found a match does not mean that no row will.
-    Prospect longer = new Prospect(this, next, after > 0 ? after / before : 0.5 / (alive + 1), 1);
-    if (!members.isLeaf(next, placed)) {
-      longer.untaken = finding;
-    } else if (after > 0) {
-      longer.weigh(scout -> Math.min(most, finding.degrees[scout]));
-    }
-    return longer;
+    return after > 0 ? after / before : 0.5 / (alive + 1);
   }
 
   /**
@@ -133,21 +145,24 @@ final class Prospect {
    */
   private void weigh(IntToLongFunction matches) {
     if (requireNonNull(previous).rows <= weights.length) {
-      double[] before = weights;
-      weights = new double[before.length];
-      Arrays.setAll(weights, scout -> before[scout] * matches.applyAsLong(scout));
+      double[] after = new double[weights.length];
+      Arrays.setAll(after, scout -> weights[scout] * matches.applyAsLong(scout));
+      weights = Arrays.stream(after).anyMatch(weight -> weight > 0) ? after : weights;
     }
   }
 
   private void takeMatches() {
-    if (untaken == null) {
-      return;
+    if (untaken != null) {
+      goOn(untaken.extend(columns), untaken.degrees);
+      untaken = null;
     }
-    int[][] longer = untaken.extend(columns);
+  }
+
+  private void goOn(int[][] longer, long[] degrees) {
     double[] heavier = Arrays.copyOf(weights, weights.length);
     boolean any = false;
     for (int scout = 0; scout < heavier.length; scout++) {
-      heavier[scout] *= Scouts.isUnderWay(longer, scout) ? (double) untaken.degrees[scout] : 0;
+      heavier[scout] *= Scouts.isUnderWay(longer, scout) ? (double) degrees[scout] : 0;
       any |= heavier[scout] > 0;
     }
     if (any) {
@@ -156,6 +171,5 @@ final class Prospect {
     } else {
       unknown |= members.fresh(member, requireNonNull(previous).placed);
     }
-    untaken = null;
   }
 }

@@ -3,7 +3,6 @@ package dev.hindsight.operators;
 import dev.hindsight.storage.ShardView;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -57,23 +56,46 @@ final class Scouts {
     return findings.getLast();
   }
 
-  /** The scouts that are still under way and pass a filter. */
-  BitSet passing(Operator filter, int[][] columns, double[] weights) {
+  /**
+   * Runs an operator that reads no index on the scouts that are still under way, and returns their
+   * values with those of one of its rows each.
+   *
+   * @param rowsEach about how many it gives for each
+   * @param degrees where it counts the rows of each
+   */
+  int[][] through(
+      Operator operator, int[][] columns, double[] weights, int rowsEach, long[] degrees) {
     int[] alive = IntStream.range(0, count).filter(scout -> weights[scout] > 0).toArray();
     int number = columns.length;
-    BitSet passed = new BitSet();
-    filter.run(
+    int[][] longer = columns.clone();
+    operator.run(
         run,
         new Batch(Arrays.copyOf(columns, number + 1), count)
             .numbered(number)
             .select(alive, alive.length),
-        kept -> {
-          for (int row = 0; row < kept.size(); row++) {
-            passed.set(kept.value(number, row) - 1);
+        rows -> {
+          for (int row = 0; row < rows.size(); row++) {
+            int scout = rows.value(number, row) - 1;
+            // Neighbouring scouts take different rows.
+            if (degrees[scout]++ <= (long) scout * Math.ceilDiv(rowsEach, count) % rowsEach) {
+              take(rows, row, scout, columns, longer);
+            }
           }
           return true;
         });
-    return passed;
+    return longer;
+  }
+
+  private void take(Batch rows, int row, int scout, int[][] columns, int[][] longer) {
+    for (int slot = 0; slot < columns.length; slot++) {
+      if (columns[slot] == null && rows.column(slot) != null) {
+        if (longer[slot] == null) {
+          longer[slot] = new int[count];
+          Arrays.fill(longer[slot], Finding.LOST);
+        }
+        longer[slot][scout] = rows.value(slot, row);
+      }
+    }
   }
 
   /** Whether a scout has a value in each of some columns that it has any for. */

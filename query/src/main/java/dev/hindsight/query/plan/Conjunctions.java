@@ -68,7 +68,9 @@ final class Conjunctions {
       // What has blocks of its own was planned for the variables that it would find bound.
       Slots mentioned = item.variables().mentioned();
       Slots needs =
-          item.operation() instanceof Pattern ? item.needs() : mentioned.and(planned.certain());
+          item.operation() instanceof Pattern || item.operation() instanceof Operation.Values
+              ? item.needs()
+              : mentioned.and(planned.certain());
       Bound anywhere = new Bound(given.plus(needs), possible, false);
       members.add(
           new Plan.Member(

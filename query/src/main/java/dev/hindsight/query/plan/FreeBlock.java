@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.operators.Operator;
@@ -78,7 +79,7 @@ public final class FreeBlock {
     return moves.size();
   }
 
-  /** The block as scouts see it: they try patterns and filters, and guess at the rest. */
+  /** The block as scouts see it: they guess at what has blocks of its own. */
   public Plan.Conjunction forScouts() {
     return Conjunctions.plan(
         block,
@@ -90,6 +91,10 @@ public final class FreeBlock {
               case Pattern pattern -> pattern.match(false);
               case Operation.Test(var condition) when item.repeatable() ->
                   new Plan.Filter(condition);
+              case Operation.Assign(int slot, var value) when item.repeatable() ->
+                  new Plan.Bind(slot, value);
+              case Operation.Values(Algebra.Values(var slots, var rows), _) ->
+                  new Plan.Values(slots.stream().mapToInt(Integer::intValue).toArray(), rows);
               default -> new Plan.Sequence(List.of());
             },
         Item::id);

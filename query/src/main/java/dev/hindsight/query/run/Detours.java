@@ -149,6 +149,10 @@ public final class Detours {
         _ -> new PreparedPlan(plan.outline(), block.reordered(catalog, order)));
   }
 
+  boolean hasScouted() {
+    return !scouted.isEmpty();
+  }
+
   void scoutsAgreed() {
     unscouted = Math.min(MOST_UNSCOUTED, unscouted * UNSCOUTED_GROWTH);
   }

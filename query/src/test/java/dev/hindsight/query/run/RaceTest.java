@@ -123,6 +123,23 @@ class RaceTest {
   }
 
   @Test
+  void constantsThatValuesGiveAreStartsToo() {
+    String text =
+        "PREFIX : <urn:x:> SELECT * { VALUES ?m { :maker%d :none } VALUES ?t { :town%d :none } ?x :madeBy ?m . ?r :about ?x . ?r :site ?y . ?y :in ?t }";
+    for (String each : List.of(text.formatted(0, 500), text.formatted(500, 0))) {
+      Query query = federation.query(Queries.parse(each, null));
+      Outline shape = Outline.of(query.shape());
+      Choices baseline = Planner.choose(shape, federation.catalog(), 0, Estimates.CATALOG);
+
+      Outcome outcome =
+          run(new PreparedPlan(shape, baseline, (_, _, _) -> Optional.empty()), query);
+
+      assertEquals(3, outcome.rows.size());
+      assertTrue(outcome.work.entries() < 200, outcome.work.toString());
+    }
+  }
+
+  @Test
   void theOrderThatScoutsFoundIsTheNextGuess() {
     PreparedPlan plan = unplanned();
     Work scouted = run(plan, 0, 500).work;
