@@ -67,11 +67,15 @@ final class KnownShapes {
       return known;
     }
     if (sightings.again(id.hashCode()) || decisions.concern(id) || takeRation()) {
-      return kept.get(id, _ -> new KnownShape(shape, false));
+      return remember(shape);
     }
     known = new KnownShape(shape, true);
     passing.set(slot(id), known);
     return known;
+  }
+
+  KnownShape remember(Shape shape) {
+    return kept.get(shape.id(), _ -> new KnownShape(shape, false));
   }
 
   void done(KnownShape shape) {

@@ -151,8 +151,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
   public Map<String, Object> explain(Query query, boolean analyze) {
-    Cell cell = cellOf(query);
-    shapes.done(cell.shape);
+    // Whoever asks may well look at the shape next, or pin it.
+    Cell cell = shapes.remember(query.shape()).cellOf(query);
     Selection selected = selector.select(cell, query.catalog());
     boolean plain = skipsHistory(query);
     Selection selection =
