@@ -37,3 +37,16 @@ Two cases are left. Prefixes found for two stores can overlap, if one has over 1
 
 A segment's list of graphs was objects, 40 bytes each, and a load's statistics held every name. They are now two arrays, and a set that is bounded by the catalog's limit.
 Segments of the first format have no index until they are next merged.
+
+## Ten million graphs
+
+Three triples in each, one shard with one replica, a 3 GB gateway, all on three cores of a machine whose other cores and disk were busy. Single runs from one client, so they are hints.
+
+| | From the store, just after the load | From the serving copy |
+|---|---:|---:|
+| Read one graph, p50 and p99 | 2.6, 7.3 ms | 0.8, 2.8 ms |
+| A look-up under `GRAPH ?g` with `OPTIONAL` | 2.1, 5.8 ms | 0.6, 2.0 ms |
+| `SELECT ?g { GRAPH ?g {} } LIMIT 10` | 17, 26 ms | 2.9, 5.3 ms |
+
+Replacing one took 8.5 ms by update and 9.5 to 11 ms by PUT, where a plain insert took 7.1: that is the disk's syncs. A PUT also zeroed a megabyte to read three lines, and no longer does.
+The load took 39 s, the backup 71 s while merges and a copy's build ran, `DROP ALL` 0.14 s, and the restore 67 s. The catalog held one prefix and no name.

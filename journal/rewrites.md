@@ -23,7 +23,7 @@ down to the triples, as algebra to algebra, so the planner and the operators kno
 - **Paths.** Finding the graphs first takes a second pass. Instead a walk's node is a term with its graph, and a start whose graph is unbound has the edges of that term in all graphs.
 - **`LIMIT`, and `MINUS` with no variable that both sides always bind,** still loop, over the graphs where their inside has a match.
 - **Listing graphs** was the surprise. With the loop gone, `SELECT ?g { GRAPH ?g {} } LIMIT 10` still ran past 25 s, since each probe of a graph scans its store. Over 256 graphs one
-  streaming `DISTINCT` over all quads replaces the probes. The real cure is an index by graph, which is not built.
+  streaming `DISTINCT` over all quads replaces the probes. [An index by graph](many-graphs.md) came later.
 
 ## Subqueries
 

@@ -54,6 +54,28 @@ The count was right, and the sort's rows were counted and their order checked. A
 
 Both are near the default `timeout` of 300 s, and these runs set a longer one. The gateway's loop is the limit. In the first run it was twice held for a second while it interned terms, once as their table grew.
 
+## Small tables
+
+The count's look-ups suffered and the sort's did not. The difference was that a sort, once on disk, passes each batch on, while a grouping filled an eighth of the heap again and again.
+
+| Change | Why |
+|---|---|
+| A grouping whose spill did not halve its rows passes each batch on too | Its tables stay small, and nothing old is left for the collector |
+| The table of terms grows on another thread, between pages | It held the loop for a second |
+| Terms are forgotten at 512 KiB while no operator remembers anything, and sorted records are fetched 64 at a time | The two were 22% and 18% of the gateway's samples. They were not timed by themselves. |
+| A DISTINCT aggregate keeps a bit for each of 32 neighbouring ids | In one shard or a serving copy ids are dense, so 1.1 million values take under 2 bytes each in place of 16 or more, and nothing spills |
+| A lone scan whose objects alone are read goes in their order | Equal ones come together, and the dictionary is read from front to back |
+| A large update passes its changes on in pieces of 512 KiB, while it finds the next | Pieces of 16 MiB survived a collection, and the loop waited for each |
+
+The data is now in two shards, so that the gateway does the work, and has 82 million distinct objects. There were 20 look-ups a second, with a p99 of 7.5 ms alone. A long query gets a tenth of its loop for 20 ms after each, so it takes longer than by itself.
+The machine was busier than before, with a load of 40 on 32 cores, so the times do not compare with those above.
+
+| Beside look-ups | Elapsed | Look-ups' p99, slowest |
+|---|---:|---:|
+| `COUNT(DISTINCT ?o)`, before the scan by objects | 212 s | 9.9 ms, 65 ms |
+| `ORDER BY ?o`, whose rows were counted | 373 s | 8.2 ms, 151 ms |
+COPYROW
+
 ## A grouping that a replica cannot hold
 
 A store of one shard runs a whole grouping, and replicas do not spill. The count above used to be tried there first. I expected that to waste some seconds. In the one run of the old code it held the replica's loop after about half a minute,
@@ -65,7 +87,7 @@ and the replica then **died** with `OutOfMemoryError`. The likely cause is that 
 | **The fragment says what it needs, and the replica decides** | Chosen. A refusal costs one round trip, and leads to the restart at the gateway that was already there. The gateway's first spill came after 2 s. |
 
 The need is worked out from the catalog's counts, and only for a scan of whole predicates in one store with no `FROM`. Behind a join or a filter the counts are guesses, so those are still tried first.
-That leaves the death possible. In two tries with a `FILTER` the replica lived, but the attempt took about a minute, and once held its loop for a second. The set should be charged before it doubles.
+In two tries with a `FILTER` the attempt took about a minute, and once held the replica's loop for a second. A large set is charged before it doubles.
 The catalog adds up the distinct objects of a load's parts and of predicates, so it can overstate them. A wrong refusal is slower, and gives the same answer.
 
 ## What failed

@@ -1,10 +1,12 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.functions.Accumulator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** GROUP BY and aggregates, by hashing. */
@@ -18,9 +20,15 @@ final class GroupOperator implements Operator {
   private final boolean spills;
 
   GroupOperator(Plan.Group group, boolean maySpill) {
-    source = Operators.compile(group.input());
     keys = group.keys();
     aggregates = group.aggregates();
+    IntStream arguments =
+        aggregates.stream()
+            .flatMap(each -> each.arguments().stream())
+            .flatMapToInt(Expression::slots);
+    source =
+        Operators.compileFor(
+            group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
     factories = aggregates.stream().map(Accumulator::compile).toList();
     // One group of plain aggregates holds no ids.
     spills = maySpill && (keys.length > 0 || aggregates.stream().anyMatch(Aggregate::distinct));
@@ -66,7 +74,9 @@ final class GroupOperator implements Operator {
       for (int from = 0; from < looked; from += ROWS_PER_STEP) {
         int to = Math.min(looked, from + ROWS_PER_STEP);
         for (int row = from; row < to; row++) {
-          numbers[row] = groups.add(keyColumns, row);
+          boolean repeats =
+              keys.length == 1 && row > 0 && keyColumns[0][row] == keyColumns[0][row - 1];
+          numbers[row] = repeats ? numbers[row - 1] : groups.add(keyColumns, row);
         }
         run.spend(2L * (to - from));
       }

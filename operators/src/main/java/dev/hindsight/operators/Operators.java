@@ -10,6 +10,7 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Turns plans into operators, and holds those that are a few lines long. */
 public final class Operators {
@@ -47,6 +48,28 @@ public final class Operators {
           new WindowOperator(compile(input), offset, limit);
 
       case Plan.External(var operator) -> operator;
+    };
+  }
+
+  /**
+   * For a reader of some slots. A lone scan whose objects are read, and not its subjects, goes in
+   * the order of objects: equal ones then come together, and the dictionary is read from front to
+   * back.
+   */
+  public static Operator compileFor(Plan plan, int[] read) {
+    Predicate<Operand> isRead =
+        place ->
+            place instanceof Operand.Variable(int slot)
+                && Arrays.stream(read).anyMatch(each -> each == slot);
+    return switch (plan) {
+      case Plan.Sequence(var stages) when stages.size() == 1 ->
+          new SequenceOperator(stages, compileFor(stages.getFirst().plan(), read));
+      case Plan.Match match
+          when match.subject() instanceof Operand.Variable
+              && !isRead.test(match.subject())
+              && isRead.test(match.object()) ->
+          new MatchOperator(match, true);
+      default -> compile(plan);
     };
   }
 

@@ -13,8 +13,12 @@ final class SequenceOperator implements Operator {
   private final int[][] followers;
 
   SequenceOperator(List<Plan.Stage> list) {
+    this(list, Operators.compileInTurn(list.stream().map(Plan.Stage::plan).toList()));
+  }
+
+  SequenceOperator(List<Plan.Stage> list, Operator... operators) {
     stages = list.toArray(Plan.Stage[]::new);
-    operators = Operators.compileInTurn(list.stream().map(Plan.Stage::plan).toList());
+    this.operators = operators;
     followers = new int[stages.length][];
     Arrays.setAll(
         followers,

@@ -42,29 +42,31 @@ class AccessTest extends OnSmallCluster {
   }
 
   @Test
-void rightsFollowAPrefixInTheServingCopyAlsoWhenItGoesToAnotherStore() {
-String all = "/sparql?cache=off&format=csv&query=" + Client.encode("SELECT ?o { ?s <urn:in> ?o }");
-Function<Client, List<String>> fromCopy = caller -> {
-SmallCluster.await(() -> caller.get(all).ok().header("Hindsight-Served").equals("copy"));
-return caller.get(all).ok().body().lines().skip(1).sorted().toList();
-};
-String insert = "INSERT DATA { GRAPH <urn:n:1> { <urn:x> <urn:in> '%s' } }";
-assertEquals("403 FORBIDDEN", writer.send("POST", "/claim?store=a&prefix=urn:n:").problem());
-root.send("POST", "/claim?store=b&prefix=urn:n:").ok();
-root.update("INSERT DATA { <urn:x> <urn:in> 'open' } ; " + insert.formatted("secret")).ok();
-assertEquals(List.of("open", "secret"), fromCopy.apply(root));
-assertEquals(List.of("open"), fromCopy.apply(reader));
-assertEquals("403 FORBIDDEN", writer.update(insert.formatted("mine")).problem());
-writer.update("DROP ALL").ok();
-assertEquals(List.of("secret"), fromCopy.apply(root));
+  void rightsFollowAPrefixInTheServingCopyAlsoWhenItGoesToAnotherStore() {
+    String all =
+        "/sparql?cache=off&format=csv&query=" + Client.encode("SELECT ?o { ?s <urn:in> ?o }");
+    Function<Client, List<String>> fromCopy =
+        caller -> {
+          SmallCluster.await(() -> caller.get(all).ok().header("Hindsight-Served").equals("copy"));
+          return caller.get(all).ok().body().lines().skip(1).sorted().toList();
+        };
+    String insert = "INSERT DATA { GRAPH <urn:n:1> { <urn:x> <urn:in> '%s' } }";
+    assertEquals("403 FORBIDDEN", writer.send("POST", "/claim?store=a&prefix=urn:n:").problem());
+    root.send("POST", "/claim?store=b&prefix=urn:n:").ok();
+    root.update("INSERT DATA { <urn:x> <urn:in> 'open' } ; " + insert.formatted("secret")).ok();
+    assertEquals(List.of("open", "secret"), fromCopy.apply(root));
+    assertEquals(List.of("open"), fromCopy.apply(reader));
+    assertEquals("403 FORBIDDEN", writer.update(insert.formatted("mine")).problem());
+    writer.update("DROP ALL").ok();
+    assertEquals(List.of("secret"), fromCopy.apply(root));
 
-root.update("DROP ALL").ok();
-writer.update(insert.formatted("mine")).ok();
-assertEquals(List.of("mine"), reader.rows("SELECT ?o { GRAPH <urn:n:1> { ?s <urn:in> ?o } }"));
-assertEquals(List.of("mine"), fromCopy.apply(reader));
-}
+    root.update("DROP ALL").ok();
+    writer.update(insert.formatted("mine")).ok();
+    assertEquals(List.of("mine"), reader.rows("SELECT ?o { GRAPH <urn:n:1> { ?s <urn:in> ?o } }"));
+    assertEquals(List.of("mine"), fromCopy.apply(reader));
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @CsvSource(
       textBlock =
           """

@@ -161,10 +161,12 @@ class WideDataTest extends OnSmallCluster {
     assertEquals(List.of("s,p,0,store:a", "s,p,2,n:1"), client.quads());
     client.update("DROP ALL").ok();
     assertEquals(0, Main.run(new String[] {"restore", "--url", client.url(), backup}));
-assertEquals(all, client.quads());
-client.update("DROP ALL").ok();
-assertEquals(0, Main.run(new String[] {"restore", "--url", client.url(), "src/test/old-backups/format-2"}));
-assertEquals(all, client.quads());
+    assertEquals(all, client.quads());
+    client.update("DROP ALL").ok();
+    assertEquals(
+        0,
+        Main.run(new String[] {"restore", "--url", client.url(), "src/test/old-backups/format-2"}));
+    assertEquals(all, client.quads());
     assertEquals(
         "[[\"urn:m:\"], [\"urn:n:\"]]",
         client.get("/stores").json().findValues("prefixes").toString());

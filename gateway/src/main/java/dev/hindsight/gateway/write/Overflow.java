@@ -32,6 +32,7 @@ final class Overflow implements AutoCloseable {
   private final Set<Quad> undone = new HashSet<>();
 
   private @Nullable Load load;
+  private CompletableFuture<Void> feeding = CompletableFuture.completedFuture(null);
   private long deleted;
   private long inserted;
 
@@ -61,14 +62,17 @@ final class Overflow implements AutoCloseable {
     inserted += inserts.size();
     Rights rights = call.rights();
     Catalog catalog = call.catalog();
+    for (Quad quad : deletes) {
+      if (pending.inserted().contains(quad)) {
+        undone.add(quad);
+      }
+      Fiber.breathe();
+    }
     onWorker(
         () -> {
           for (Quad quad : deletes) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
             open.deleter.add(quad);
-            if (pending.inserted().contains(quad)) {
-              undone.add(quad);
-            }
           }
           for (Quad quad : inserts) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
@@ -91,21 +95,24 @@ final class Overflow implements AutoCloseable {
           open.deleter.close();
           open.inserter.close();
         });
+    Fiber.await(feeding);
     RequestEvents.note(held, call.exchange());
     call.exchange().notes().putAll(Map.of("inserted", inserted, "deleted", deleted));
 
     return commits.commit(open.bulk, held.withoutQuads());
   }
 
-  /** Feeds block. */
+  /** Feeds block. They take one piece while the next is found. */
   private void onWorker(Runnable work) {
-    Fiber.await(CompletableFuture.runAsync(work, call.backend().workers()));
+    Fiber.await(feeding);
+    feeding = CompletableFuture.runAsync(work, call.backend().workers());
   }
 
   @Override
   public void close() {
     if (load != null) {
-      load.bulk.abort();
+      BulkLoad bulk = load.bulk;
+      feeding.whenComplete((_, _) -> bulk.abort());
     }
   }
 }

@@ -61,6 +61,11 @@ final class UpdateRun {
   /** The last operation holds no more than this before its changes overflow. */
   private static final long HELD_BYTES = 16 << 20;
 
+  /**
+   * From then on they are passed on in pieces that die young, and stay in the processor's cache.
+   */
+  private static final long PASSED_BYTES = 512 << 10;
+
   private static final String ACCEPT =
       Stream.of(Syntax.values()).map(Syntax::mediaType).collect(Collectors.joining(", "));
 
@@ -215,7 +220,7 @@ final class UpdateRun {
       if (quads.add(quad)) {
         pending.hold(quad);
       }
-      if (last && pending.held() - heldBefore > HELD_BYTES) {
+      if (last && pending.held() - heldBefore > (overflow.hasBegun() ? PASSED_BYTES : HELD_BYTES)) {
         overflow();
       }
     }

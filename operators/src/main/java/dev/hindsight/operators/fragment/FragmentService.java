@@ -123,7 +123,9 @@ public final class FragmentService implements Network.Handler {
       known =
           new Compiled(
               fragment,
-              Operators.compile(fragment.plan()),
+              fragment.keys().length == 0
+                  ? Operators.compileFor(fragment.plan(), fragment.outputs())
+                  : Operators.compile(fragment.plan()),
               Arrays.stream(fragment.parameters()).max().orElse(-1) + 1,
               form.length());
       compiled.put(id, known);
