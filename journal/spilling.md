@@ -74,7 +74,7 @@ The machine was busier than before, with a load of 40 on 32 cores, so the times 
 |---|---:|---:|
 | `COUNT(DISTINCT ?o)`, before the scan by objects | 212 s | 9.9 ms, 65 ms |
 | `ORDER BY ?o`, whose rows were counted | 373 s | 8.2 ms, 151 ms |
-COPYROW
+| `COPY`, with 2.7 GiB resident; its segment builders fill all three cores | 314 s | 16.8 ms, 137 ms |
 
 ## A grouping that a replica cannot hold
 

@@ -38,7 +38,7 @@ class OldFoldersTest {
       for (Path archive : archives) {
         Path folder = root.resolve(archive.getFileName().toString());
         TestFolders.unzip(archive, folder);
-        check(folder);
+        check(folder, archive.toString().contains("prefix"));
       }
     }
   }
@@ -52,7 +52,7 @@ class OldFoldersTest {
         TestFolders.copy(root, zip.getPath("/"));
       }
     }
-    check(root);
+    check(root, true);
   }
 
   private static void write(Path folder) throws Exception {
@@ -64,6 +64,7 @@ class OldFoldersTest {
           .ok();
       client.with("Idempotency-Key", "once").update(KEYED).ok();
       client.update("DELETE DATA { <urn:s7> <urn:p> '7' }").ok();
+      client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
 
       SmallCluster.await(
           () -> {
@@ -73,7 +74,7 @@ class OldFoldersTest {
     }
   }
 
-  private static void check(Path folder) throws Exception {
+  private static void check(Path folder, boolean hasPrefix) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       // A planner rewrites its log at the start, with what it could read.
       assertTrue(holdsHistory(folder));
@@ -89,6 +90,7 @@ class OldFoldersTest {
           List.of("Äb,de,2.50"),
           client.rows(
               "SELECT ?n (LANG(?n) AS ?l) ?d { GRAPH <urn:g> { ?s <urn:name> ?n ; <urn:dose> ?d } }"));
+      assertEquals(hasPrefix, client.get("/stores").ok().body().contains("urn:doc:"));
       assertTrue(client.get("/tokens").ok().body().contains("\"ann\""));
       assertEquals(
           "3",
