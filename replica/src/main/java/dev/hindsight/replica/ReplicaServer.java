@@ -9,7 +9,6 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -17,7 +16,6 @@ import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
@@ -29,7 +27,6 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private final String self;
   private final Hosting hosting;
-  private final JointReplies confirmations = new JointReplies(Timers.SYSTEM);
 
   private ReplicaServer(Path folder, Network network, LedgerClient ledger) {
     self = network.self();
@@ -132,8 +129,6 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.ReadCheckpoint read -> disk.read(read);
       case ReplicaRequest.ReadKept read ->
           life.replica().awaitApplied(read.lastCommit()).thenCompose(_ -> disk.read(read));
-      case ReplicaRequest.Confirm _ when Fiber.currentLoop() instanceof Executor loop ->
-          confirmations.join(loop, handle(life.replica(), request));
       default -> handle(life.replica(), request);
     };
   }
