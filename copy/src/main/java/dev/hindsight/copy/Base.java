@@ -77,15 +77,19 @@ final class Base {
     this.threads = threads;
   }
 
-  /** Takes it from another holder if one has it or will, and else from the replicas. */
-  void build(PeerCopies peers, List<String> holders, long expectedBytes) throws IOException {
+  /**
+   * Takes it from another holder if one has it or will, and else from the replicas.
+   *
+   * @param urgent false if nothing waits for it, so that one store at a time is asked
+   */
+  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent) throws IOException {
     requireDisk(copy.folder, expectedBytes);
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Path data = copy.folder.resolve(DATA);
     Position borrowed = peers.borrow(holders, expectedBytes);
     if (borrowed == null) {
       copy.open(ShardStore.openResident(data));
-      extract(lagging());
+      extract(lagging(), urgent ? threads : Runnable::run);
       return;
     }
     room.makeFor(copy, bytesOf(Folders.list(data)));
@@ -130,6 +134,10 @@ final class Base {
 
   /** Adds stores that it has no row of yet, as one segment. Those that do not answer are left. */
   void extract(List<Integer> stores) throws IOException {
+    extract(stores, threads);
+  }
+
+  private void extract(List<Integer> stores, Executor asking) throws IOException {
     Path folder = Files.createDirectory(copy.folder.resolve("extracts-" + UUID.randomUUID()));
     try {
       long start = System.nanoTime();
@@ -138,7 +146,7 @@ final class Base {
           stores.stream()
               .map(
                   store ->
-                      CompletableFuture.supplyAsync(() -> insist(store, folder, total), threads))
+                      CompletableFuture.supplyAsync(() -> insist(store, folder, total), asking))
               .toList()
               .stream()
               .flatMap(answer -> Fiber.await(answer).stream())

@@ -352,6 +352,10 @@ final class Copy {
     stranded = why;
   }
 
+  boolean isStranded() {
+    return stranded != null;
+  }
+
   /** Why it should be replaced, if it should. Until then it serves what it can. */
   @Nullable String wear() {
     ShardStore open = store;

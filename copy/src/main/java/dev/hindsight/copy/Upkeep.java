@@ -38,6 +38,9 @@ final class Upkeep implements AutoCloseable {
   /** Queries whose snapshots are from before a new copy was current have started by then. */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A worn copy serves on for this long, while replicas merge the load that wore it. */
+  private static final long WORN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long MOST_REST_SECONDS = 64;
 
   /** One of the ways in which a copy gets its base. */
@@ -66,6 +69,7 @@ final class Upkeep implements AutoCloseable {
   // The timer's own.
   private long askedNanos = System.nanoTime() - WANTED_NANOS;
   private long restUntilNanos = System.nanoTime();
+  private long soundNanos = System.nanoTime();
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
   private boolean begun;
@@ -214,33 +218,38 @@ final class Upkeep implements AutoCloseable {
     reason = share.reason();
     Kept serving = held.current();
     Kept building = held.next();
+    boolean suits = serving != null && serving.copy().scope.equals(share.scope());
+    String wear = serving == null ? null : serving.copy().wear();
+    soundNanos = wear == null ? System.nanoTime() : soundNanos;
+    boolean urgent = serving == null || !suits || serving.copy().isStranded();
     if (building != null) {
       if (!building.copy().scope.equals(share.scope())) {
         building.copy().end("its scope has changed");
       }
-    } else if (share.scope().equals(CopyScope.NOTHING)) {
-      // A copy that still fits serves on until this gateway is given a group.
-      return;
-    } else if (serving != null
-        && serving.copy().scope.equals(share.scope())
-        && serving.copy().wear() == null) {
+    } else if (!urgent && System.nanoTime() - soundNanos < WORN_NANOS) {
       restSeconds = System.nanoTime() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
-    } else if (System.nanoTime() - restUntilNanos >= 0 || !share.scope().equals(tried)) {
-      // Builds of one scope that follow one another, as when each fails, do so ever more slowly.
-      restSeconds = share.scope().equals(tried) ? restSeconds : 0;
-      tried = share.scope();
-      restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
-      restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
-      String why =
-          serving == null
-              ? share.reason()
-              : requireNonNullElse(serving.copy().wear(), share.reason());
-      Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
-      long expectedBytes = held.sizes().bytes(catalog, share.scope());
-      PeerCopies peers = new PeerCopies(network, lending, kept.copy());
-      threads.execute(
-          () -> build(kept, () -> kept.base().build(peers, share.holders(), expectedBytes), why));
+    } else if (!share.scope().equals(CopyScope.NOTHING)) {
+      // With no scope, a copy that still fits serves on until this gateway is given a group.
+      buildAfterRest(catalog, share, requireNonNullElse(wear, share.reason()), urgent);
     }
+  }
+
+  /** Builds of one scope that follow one another, as when each fails, do so ever more slowly. */
+  private void buildAfterRest(
+      Catalog catalog, ScopeAssigner.Assignment share, String why, boolean urgent) {
+    if (!share.scope().equals(tried)) {
+      tried = share.scope();
+      restSeconds = 0;
+    } else if (System.nanoTime() - restUntilNanos < 0) {
+      return;
+    }
+    restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
+    restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
+    Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
+    long expectedBytes = held.sizes().bytes(catalog, share.scope());
+    PeerCopies peers = new PeerCopies(network, lending, kept.copy());
+    Founding founding = () -> kept.base().build(peers, share.holders(), expectedBytes, urgent);
+    threads.execute(() -> build(kept, founding, why));
   }
 
   private Kept begin(CopyScope scope, Path own) {

@@ -33,6 +33,9 @@ final class MergePolicy {
   /** About forty times what merging a row takes. */
   private static final long REST_NANOS_PER_ROW = 10_000;
 
+  /** Each state that is kept for a rollback would otherwise pin a rewritten shard of its own. */
+  private static final long LEAST_REST_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private static final int SAMPLED_ROWS = 256;
 
   /**
@@ -60,7 +63,7 @@ final class MergePolicy {
     for (int i = segments.size() - 1; i >= 0; i--) {
       Candidate segment = segments.get(i);
       boolean resting =
-          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < segment.rows * REST_NANOS_PER_ROW;
+          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < Math.max(LEAST_REST_NANOS, segment.rows * REST_NANOS_PER_ROW);
       boolean due =
           resting
               ? newerRows >= NEWER_PER_RESTING_ROW * (segment.rows - segment.hidden)
