@@ -36,9 +36,18 @@ and a holder lends its files from the moment they begin to arrive. I first plann
 since the only gateway that is free is its end. A builder that is still at work is asked once a second, where each waiting holder used to send five requests five times a second.
 
 **Builds begun again.** I expected bad estimates. In a live run of 100 million edges, four groups planned at 515 MiB came to 448, 480, 530 and 549, all within the limit of 560.
-Yet two were packed anew 19 s in, on the sizes of the first few extracts. A build now counts only once it has merged, or has extracted so much that it is unlikely to fit.
+Yet two were packed anew 19 s in, on the sizes of the first few extracts. A build now counts only once it has merged, or has extracted so much that it cannot fit. Extracts merge into 0.71 to 0.93 of their size, the least where stores share a vocabulary.
 
 **After a power cut** the bookmark was lost, because it was never synced. It is now, and it is written as soon as a copy serves. After `kill -9` of all eight nodes their copies served from disk in 4 to 8 s; a real power cut was not repeated.
 
 That live run, with the first step of the table and all of this section but the rule on sizes: 8 gateways that were also the replicas, on five cores, served from copies 80 s after the first query.
 16 s went on placement, 40 on extracts, 27 on the merges, and 2 to 7 on passing them on.
+
+On 48 real one-core machines, 300 million edges then served in under 4 minutes, of which extracts took 25 to 69 s. On one machine of 32 cores it was 127 s, of which extracts took 37, and the one merge nearly all the rest.
+
+## During a load
+
+On five cores, at 1,500 queries a second on a copy of 30 million edges, loading 4.9 million more into the same predicates at 500,000 a second took the seconds' p99 from 4 to 14 ms to between 22 and 164.
+Every answer still came from the copy. Parsing and three replicas' links and merges shared those cores with the queries, so that says little about 32. **The target of twice was not shown to be met.**
+
+A bulk delete wore a copy, and its rebuild began at once, on every store, while the replicas merged. A worn copy now serves on for 10 s, and its successor asks one store at a time.

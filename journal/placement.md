@@ -115,6 +115,39 @@ Not run: constants drawn evenly, and stores that share one vocabulary. Placement
 With a twentieth (6 gateways, 1.3 MB), 6% of queries needed no store and 24% were mixed. Peaks with `copies=off` and with copies, in turn, while the JVMs still warmed: 467, **553**, 567, **581**, 620, **648**, 669.
 Against the mean of its neighbours, each run with copies is 1.07, 0.98 and 1.01 times: level.
 
+## From 94% to over 99% on small gateways
+
+On 48 real machines, with room for 0.39 of the graph, only 94.3% of queries needed no store, after three repacks that each left less room. The rest were the p99.
+I replayed the planner on the needs of 90,000 to 175,000 real queries and the catalog of 30 million edges. Builds took 12 rounds, and their sizes came from the terms and rows of a real merged copy. That gave the same decline, and at 198 gateways a group that was proposed, found too large and proposed again for ever.
+
+| Each step, on top of the last; 40 gateways, room 0.39, 24,000 queries a round | Real size over planned | Need no store | No forward |
+|---|---|---:|---:|
+| As it was (on a smaller sample) | 0.95 to 1.35 | 96.1% | 29% |
+| Sizes from sampled terms and shared namespaces | 0.96 to 1.05 | 98.2% | 24% |
+| A query on the stores costs 60, not 20 | | 98.2% | 24% |
+| Two holders are enough for a group, so 16 groups and not 12 | | 98.6% | 30% |
+| The end of a path has a namespace proof (and 93% filled) | 0.96 to 1.06 | 99.6% | 25% |
+| (That without the sampling) | 0.98 to 1.20 | 99.5%, after a repack | 31% |
+
+With only 2,400 queries a round the last is 99.1%, and there the higher cost alone gained 0.8 points. 198 gateways with room 0.44 get 99.6%, 46% with no forward, and 24 with room 0.5 get 99.6% and 39%.
+These are judged on the queries that the rounds were drawn from, so they are a little high. Live, with ten gateways and real merges, nine groups came to 0.91 to 1.04 of their plan, and none was packed again for its size.
+
+**The packer finds the estimate's errors.** A title takes 59 bytes and a number 11, and both were counted as 22, so the packer filled groups with titles. A planner now asks a replica of each store for the sizes of 48 rows' terms of each predicate.
+And half of a typical predicate's bytes are names that others have too, so a namespace is a piece of its own. That is too low where stores keep different things in one namespace, and builds then correct it. Filling 95% lost: two groups overshot.
+
+**Again the last gain was outside the packer.** It stopped at 98.6% whatever I changed. The uncovered needs showed 0.76% asking for all 24 stores' labels, at the end of `skos:broader*`, which no gateway could hold.
+
+**Forwards stay at 70 to 75%** at this room. They follow from memory: the simulation's 59% had room for 0.54.
+
+## Data that grows
+
+The fault checker (seed 9403) saw a gateway with no copy for 35 s while data outgrew its limit. Reading the code gave three causes. A gateway rested ever longer after builds that did not fit, even once it had a new scope.
+It dropped a copy of everything on an estimate, 16 s before any group could exist. And a copy was replaced only at 99%, by one of 92%, however fast it grew.
+Now a new scope builds at once, a copy serves until it has a successor or is really too large, and it is replaced at 96%. Each outgrowing in the last minutes leaves the next copies a tenth more room.
+The same seed and options then passed, in one run on three cores at 60 reads and 15 writes a second. Groups changed twice in six minutes. The three causes were not tried apart.
+
+A new copy is loaded only once queries have let go of the old one, so the two never pass the limit together. The price is that one very long query keeps that gateway without a copy.
+
 ## Not built
 
 Where a predicate such as a label is shared with a store that may not be copied, the pattern asks all the stores that it could match in. Reading the copied ones locally would shorten a request, but not save the round,

@@ -82,7 +82,8 @@ final class Base {
    *
    * @param urgent false if nothing waits for it, so that one store at a time is asked
    */
-  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent) throws IOException {
+  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent)
+      throws IOException {
     requireDisk(copy.folder, expectedBytes);
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Path data = copy.folder.resolve(DATA);

@@ -32,8 +32,8 @@ public final class Sizes {
 
   private static final double MOST_STRETCH_OF_GROWTH = 4;
 
-  private static final double GOOD_MERGING = 0.86;
-  private static final double BEST_MERGING = 0.8;
+  /** Stores with one vocabulary have merged into 0.7. */
+  private static final double BEST_MERGING = 0.6;
 
   /** The estimated and the real bytes of some of a store. */
   public record Measure(double estimated, double real) {
@@ -92,15 +92,16 @@ public final class Sizes {
     return measuredScope;
   }
 
-  /** Whether that build was merged, or had so much that it is unlikely to fit. */
+  /** Whether that build was merged, or had so much that it cannot fit. */
   public synchronized boolean isConclusive() {
     return conclusive;
   }
 
   /** Hears how much has been extracted so far, and says whether that can still fit. */
   synchronized boolean mayFit(long extractBytes, long limitBytes) {
-    conclusive |= GOOD_MERGING * extractBytes > limitBytes;
-    return BEST_MERGING * extractBytes <= limitBytes;
+    boolean mayFit = BEST_MERGING * extractBytes <= limitBytes;
+    conclusive |= !mayFit;
+    return mayFit;
   }
 
   /** What that build measured, by the id of each store. */

@@ -63,7 +63,8 @@ final class MergePolicy {
     for (int i = segments.size() - 1; i >= 0; i--) {
       Candidate segment = segments.get(i);
       boolean resting =
-          segment.rows > LEAST_RESTING_ROWS && segment.ageNanos < Math.max(LEAST_REST_NANOS, segment.rows * REST_NANOS_PER_ROW);
+          segment.rows > LEAST_RESTING_ROWS
+              && segment.ageNanos < Math.max(LEAST_REST_NANOS, segment.rows * REST_NANOS_PER_ROW);
       boolean due =
           resting
               ? newerRows >= NEWER_PER_RESTING_ROW * (segment.rows - segment.hidden)
