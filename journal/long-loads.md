@@ -23,6 +23,7 @@ After three loads into each store, 100 million edges had 1.4 GB of data, and 2.1
 what merging it costs, unless newer ones come to three times its size. Quick loads merge in tiers of four, slow ones as before. The merge that follows the last load waits 2 µs a row, so that a pause in a long load does not rewrite the shard.
 
 A rest lasts at least two minutes. Without that, the small shards of 300 million edges still merged after each of their six loads, and the folder held 52 GB.
+That first applied to serving copies and bulk deletes too, and the staleness scenario then refused 15,523 queries in the 24 s that a delete lay unmerged. Neither rests now.
 
 **Laziness moved the cost to linking**, which I had not expected to nearly double: most new terms are in no earlier segment, and are sought in each. They come in order, so they are now found by galloping, which reads pages from front to back.
 A filter of each segment's terms would spare most of the rest, for a byte a term. It was not built.

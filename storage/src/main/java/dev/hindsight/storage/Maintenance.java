@@ -184,7 +184,8 @@ final class Maintenance {
   synchronized void loaded() {
     long last = ++loads;
     settling = false;
-    loading = true;
+    // A resident store is there for its readers, and takes few loads before it is built anew.
+    loading = residence == Residence.BUDGETED;
     long rows = durable.segments().stream().mapToLong(segment -> segment.rowCount).sum();
     CompletableFuture.delayedExecutor(
             Math.max(SETTLED_NANOS, rows * SETTLED_NANOS_PER_ROW),

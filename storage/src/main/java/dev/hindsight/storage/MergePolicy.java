@@ -42,7 +42,7 @@ final class MergePolicy {
    * What counts of a segment.
    *
    * @param hidden how many of its rows newer segments clear
-   * @param ageNanos since it was written, or the greatest long if no loads are coming
+   * @param ageNanos since it was written, or the greatest long if it may not rest
    */
   record Candidate(long rows, long hidden, long ageNanos) {}
 
@@ -80,12 +80,15 @@ final class MergePolicy {
   static List<Candidate> candidates(List<Segment> segments, boolean loading) {
     List<Candidate> candidates = new ArrayList<>();
     List<Segment> clearing = new ArrayList<>();
+    boolean mayRest = loading;
     for (Segment segment : segments.reversed()) {
+      // Readers check each row against a bulk delete, until that has been merged.
+      mayRest &= !segment.negated;
       candidates.add(
           new Candidate(
               segment.rowCount,
               clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
-              loading ? System.nanoTime() - segment.openedNanos : Long.MAX_VALUE));
+              mayRest ? System.nanoTime() - segment.openedNanos : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }

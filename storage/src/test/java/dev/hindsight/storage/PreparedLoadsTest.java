@@ -235,6 +235,25 @@ class PreparedLoadsTest {
     }
   }
 
+  @Test
+  void aBulkDeleteIsMergedAtOnceThoughTheLoadBelowItRests() throws IOException {
+    Path folder = scratch.resolve("shard");
+    List<Path> files = ownTerms(70_000, 1 << 27).addedSegments();
+    try (ShardStore store = ShardStore.open(folder)) {
+      for (int version = 1; version <= 2; version++) {
+        store.apply(version, ShardChange.NONE.withSegments(List.of(), files));
+        store.flush();
+        store.awaitIdle();
+      }
+      assertEquals(3, Quads.files(folder).size(), "two segments and the manifest");
+
+      store.apply(3, ShardChange.NONE.withSegments(files, List.of()));
+      store.flush();
+      store.awaitIdle();
+      assertEquals(0, store.diskBytes());
+    }
+  }
+
   private ShardChange ownTerms(int count, long builderBytes) {
     List<Quad> quads = IntStream.range(0, count).mapToObj(PreparedLoadsTest::withOwnTerm).toList();
     return ShardChange.NONE.withSegments(
