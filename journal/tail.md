@@ -29,7 +29,7 @@ The slowest queries were ordinary ones, which waited because the whole gateway h
 | The same from percentages, and not touched | one in 10 to 20 s, of **70 to 130 ms** | 16 to 312 |
 | Touched again, with the changes below, at 3,000 a second | one in 25 s, of 21 to 47 ms | 16 to 32, and 135 on one sick machine |
 
-**A pause goal was the wrong aim.** A pause has about 8 ms of fixed cost here, so G1 could never meet 10, shrank the young generation to 10 MB in trying, and stopped the gateway for 3% of the time.
+**A pause goal was the wrong aim.** A pause of even 10 MB took 5 to 11 ms here, so G1 could never meet 10, shrank the young generation to 10 MB in trying, and stopped the gateway for 3% of the time.
 A p99 forgives a pause of 30 ms if pauses are well under 1% of the time.
 
 **Untouched memory costs 4 ms a megabyte on these machines.** I first blamed the 130 ms on survivors. The log had `User=0.01s Sys=0.05s`: each pause promoted 13 MB into regions that the host had yet to provide.
@@ -40,9 +40,9 @@ What survived was mostly the plans of shapes that never came again. A shape is n
 
 ## Other threads
 
-Stalls of 300 to 800 ms with no pause in them came 20 s apart, which is when a serving copy saves itself. A thread of equal priority halves the loop's speed for twice its own length, and the backlog outlasts that.
+Stalls of 300 to 800 ms had no pause in them. Some came 20 s apart, which is how often a serving copy saves itself. A thread of equal priority halves the loop's speed for twice its own length, and the backlog outlasts that.
 Storage, learning and planner threads now run at niceness 7 on one or two cores, as do the compiler and G1's marking once the gateway is warm. Building a copy keeps its priority, since nothing is worth more to a gateway that has none.
-This was not timed apart from the collector's change. `SCHED_IDLE` for the same threads raised no machine's p99 and would starve merges under overload.
+This was not timed apart from the collector's change. `SCHED_IDLE` for such threads showed no clear gain, and would starve merges under overload.
 
 ## Rounds that overlap
 
