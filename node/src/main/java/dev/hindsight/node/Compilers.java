@@ -21,7 +21,7 @@ final class Compilers {
       return;
     }
     for (Path thread : Folders.list(Path.of("/proc/self/task"))) {
-      if (nameOf(thread).matches("(?s)(C2 Compiler|G1 Conc).*")) {
+      if (nameOf(thread).matches("(?s)(C2 Compiler|G1 Conc|ZWorker).*")) {
         Background.lower(Integer.parseInt(String.valueOf(thread.getFileName())));
       }
     }

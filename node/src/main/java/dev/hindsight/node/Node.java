@@ -126,6 +126,10 @@ public final class Node {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
     HeapTarget.follow(
         self.roles().equals(List.of(Role.REPLICA)) ? REPLICA_HEAP_BYTES : Long.MAX_VALUE);
+    if (!managed && !self.has(Role.GATEWAY) && !self.has(Role.REPLICA)) {
+      // Every query waits for such a node, and it has little to compile or collect.
+      Compilers.giveWay();
+    }
     Fiber.await(start(data, loops, managed ? Venue.LOCAL : Venue.OWN_MACHINE));
   }
 
