@@ -52,6 +52,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
 | [Unstaged writes](unstaged-writes.md) | A busy gateway's small writes commit first, and the ledger's leader delivers each entry to the replicas. |
 | [The cost of the feed](feed-cost.md) | A merged segment inherits its links, and a quick stream of writes merges less eagerly. |
+| [Reading a copy](reading-a-copy.md) | Keys go down the index together, filters skip the small layers, and sorts use ids. The format stays. |
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
 | [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |
 | [Long loads](long-loads.md) | While loads come, a new segment rests for a time that goes with its size. |

@@ -41,6 +41,11 @@ final class LayerLink {
 
   private @Nullable KeyMarks marks;
   private int marked;
+
+  /** The {@link Segment#changedLists} of the bottom segment, if this layer's lists are in them. */
+  @Nullable KeyMarks bottomMarks;
+
+  private int bottomIds;
   private int linked;
 
   private LayerLink(int base, int capacity) {
@@ -59,7 +64,7 @@ final class LayerLink {
     try {
       if (link.base != 0) {
         link.resolve(below, layer);
-        link.beginIndex(layer);
+        link.beginIndex(below, layer);
       }
       return link;
     } catch (RuntimeException | Error failure) {
@@ -81,16 +86,16 @@ final class LayerLink {
   /**
    * Links a segment that was written from other layers, without reading a term.
    *
-   * @param base how many ids the layers below it have, which are the first of the sources'
-   *     numbering
+   * @param below the layers below it, whose ids are the first of the sources' numbering
    */
-  static LayerLink inherited(int base, Segment segment, Sources sources) {
+  static LayerLink inherited(TermNumbering below, Segment segment, Sources sources) {
+    int base = below.idCount();
     LayerLink link = new LayerLink(base, segment.termCount());
     try {
       if (base != 0) {
         sources.forEachTerm(
             (ordinal, id) -> link.ids.set(ordinal, id <= base ? id : Math.addExact(base, ordinal)));
-        link.beginIndex(segment);
+        link.beginIndex(below, segment);
       }
       return link;
     } catch (RuntimeException | Error failure) {
@@ -113,7 +118,7 @@ final class LayerLink {
       }
       resolve(below, segments, links);
       for (int i = 0; i < links.size(); i++) {
-        links.get(i).beginIndex(segments.get(i));
+        links.get(i).beginIndex(below, segments.get(i));
       }
       return links;
     } catch (RuntimeException | Error failure) {
@@ -234,7 +239,7 @@ final class LayerLink {
     }
   }
 
-  private void beginIndex(Layer layer) {
+  private void beginIndex(TermNumbering below, Layer layer) {
     int termCount = layer.termCount();
     int most = capacity - termCount;
     for (int ordinal = 1; ordinal <= termCount; ordinal++) {
@@ -243,6 +248,11 @@ final class LayerLink {
     shared = tables.ints(Math.addExact(most, most / 2 + 1));
     filter = tables.ints(2 * Integer.highestOneBit(1 + shared.length / SLOTS_PER_FILTER_WORD));
     marks = layer.listsToMark() == 0 ? null : new KeyMarks(layer.listsToMark());
+    Segment bottom = below.largest();
+    if (marks != null && bottom != null) {
+      bottomMarks = bottom.changedLists();
+      bottomIds = bottom.termCount();
+    }
     index(layer);
   }
 
@@ -251,9 +261,7 @@ final class LayerLink {
     if (own != null) {
       marked =
           layer.nameLists(
-              marked,
-              (predicate, backward, key) ->
-                  own.add(KeyMarks.hash(id(predicate), backward, id(key))));
+              marked, (predicate, backward, key) -> mark(own, id(predicate), backward, id(key)));
     }
     for (; linked < layer.termCount(); linked++) {
       int id = ids.get(linked + 1);
@@ -265,6 +273,14 @@ final class LayerLink {
         shared.set(bucket, linked + 1);
         filter.set(filterWord(id), filter.get(filterWord(id)) | 1 << id);
       }
+    }
+  }
+
+  private void mark(KeyMarks own, int predicate, boolean backward, int key) {
+    long hash = KeyMarks.hash(predicate, backward, key);
+    own.add(hash);
+    if (bottomMarks != null && Math.max(predicate, key) <= bottomIds) {
+      bottomMarks.addShared(hash);
     }
   }
 

@@ -24,6 +24,7 @@ final class PreparedLists implements ShardView.Stretch {
   private final Stack stack;
   private final Segment bottom;
   private final @Nullable GraphFilter readable;
+  private final @Nullable KeyMarks sharedMarks;
 
   /** Whether some of the bottom segment's graphs may be hidden or cleared. */
   final boolean testsGraphs;
@@ -65,6 +66,7 @@ final class PreparedLists implements ShardView.Stretch {
     this.stack = stack;
     this.bottom = bottom;
     this.readable = readable;
+    sharedMarks = stack.sharedMarks();
     testsGraphs = readable != null || stack.clearsAbove(0);
     index = bottom.forward;
   }
@@ -165,7 +167,10 @@ final class PreparedLists implements ShardView.Stretch {
     for (int entry = 0; entry < count && stack.layers.length > 1; entry++) {
       hashes[entry] = KeyMarks.hash(predicate, backward, ranges.keys[entry]);
     }
-    for (int level = 1; level < stack.layers.length; level++) {
+    if (sharedMarks != null) {
+      sharedMarks.mark(hashes, count, changedLevels, 0);
+    }
+    for (int level = 1; sharedMarks == null && level < stack.layers.length; level++) {
       stack.links[level].markLists(ranges.keys, hashes, count, changedLevels, level);
     }
     int part = index.findPart(predicate);
@@ -177,8 +182,26 @@ final class PreparedLists implements ShardView.Stretch {
       Arrays.fill(ranges.starts, 0, count, 0);
       Arrays.fill(ranges.ends, 0, count, 0);
     }
+    if (sharedMarks != null) {
+      findChangedLevels();
+    }
     if (count > 0 && ranges.values[0] != ANY) {
       unmarkOtherValues();
+    }
+  }
+
+  /** Asks each layer about the lists that the shared marks have, or know nothing of. */
+  private void findChangedLevels() {
+    int known = bottom.termCount();
+    for (int entry = 0; entry < count; entry++) {
+      int key = ranges.keys[entry];
+      if (changedLevels[entry] != 0 || Math.max(predicate, key) > known) {
+        int levels = 0;
+        for (int level = 1; level < stack.links.length; level++) {
+          levels |= stack.links[level].mayHaveList(key, hashes[entry]) ? 1 << level : 0;
+        }
+        changedLevels[entry] = levels;
+      }
     }
   }
 

@@ -26,6 +26,8 @@ final class Segment implements Layer {
   static final int MARKER = 0x47455348; // "HSEG"
   static final String SUFFIX = ".segment";
 
+  private static final int ROWS_PER_CHANGED_LIST = 32;
+  private static final int LEAST_CHANGED_LISTS = 4096;
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   final Path path;
@@ -57,6 +59,7 @@ final class Segment implements Layer {
 
   private final SegmentBytes file;
   private final Residence residence;
+  private @Nullable KeyMarks changedLists;
   private final AtomicInteger holders = new AtomicInteger(1);
 
   private volatile FileTime checkedStamp;
@@ -247,6 +250,17 @@ final class Segment implements Layer {
   @Override
   public long listsToMark() {
     return residence == Residence.RESIDENT ? (long) forward.keyCount() + backward.keyCount() : 0;
+  }
+
+  /**
+   * For a resident bottom segment: every list of its terms that a layer above it has ever had. One
+   * look there spares most keys a look at each layer's own marks.
+   */
+  synchronized @Nullable KeyMarks changedLists() {
+    if (changedLists == null && residence == Residence.RESIDENT) {
+      changedLists = new KeyMarks(Math.max(LEAST_CHANGED_LISTS, rowCount / ROWS_PER_CHANGED_LIST));
+    }
+    return changedLists;
   }
 
   @Override

@@ -81,6 +81,16 @@ final class Stack {
         : layers[level].mention(ownSubject, ownPredicate, ownObject, link.ordinal(graph));
   }
 
+  /** The marks that all layers above the bottom one share, if those are several, and do. */
+  @Nullable KeyMarks sharedMarks() {
+    for (int level = 2; level < links.length; level++) {
+      if (links[level].bottomMarks != links[1].bottomMarks) {
+        return null;
+      }
+    }
+    return links.length > 2 && layers[0] == terms.largest() ? links[1].bottomMarks : null;
+  }
+
   boolean clearsAbove(int below) {
     for (int level = below + 1; level < layers.length; level++) {
       if (layers[level].hasClears()) {

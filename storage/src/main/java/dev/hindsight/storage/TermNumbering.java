@@ -58,7 +58,7 @@ final class TermNumbering {
    */
   TermNumbering succeeded(List<? extends Layer> sources, Segment segment, LayerLink.Sources ids) {
     TermNumbering below = resized(sources.stream().mapToInt(list()::indexOf).min().orElseThrow());
-    LayerLink link = LayerLink.inherited(below.idCount(), segment, ids);
+    LayerLink link = LayerLink.inherited(below, segment, ids);
     below.retain();
     segment.retain();
     return below.plus(segment, link);

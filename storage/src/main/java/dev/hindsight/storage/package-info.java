@@ -9,6 +9,10 @@
  * background threads, and never change what a version holds. Files are written once, and count only
  * when the manifest names them.
  *
+ * <p>Joins mostly read lists: one predicate with one subject or object. {@code ListCursor} looks
+ * many up together in the bottom segment, and asks a newer layer only if its {@code KeyMarks} have
+ * the list. {@code StackCursor} reads every other pattern.
+ *
  * <h2>Files</h2>
  *
  * <ul>
