@@ -15,7 +15,7 @@ Counted, not measured: packets for one write of 1.6 shards, on 13 nodes at 500 w
 | Replicas take commits from their gateway's rounds, and marks of what is synced ride back on rounds | 2 | Not built. It adds three legs of paced rounds, about 13 ms and more through relays. A node with no busy gateway would have to poll, which costs what delivering does. |
 | One journal for a node's shards | 1.3 fewer, and as many syncs | Not built. It is worth about 1% of such a node's core, and nothing where each replica is a process. A shard's folder would no longer be whole by itself. |
 | A node holds its shards' replies for one packet (28a490e6) | 1.3 fewer | Removed. Counted on the wire, 6.35 became 6.28: a busy loop wakes late enough to join them anyway. |
-| The third voter gets its commits late, in bunches | 0.5 fewer | Not built. Its readers would wait. |
+| The third voter gets its commits late, in bunches | 0.5 fewer | Not built. Its readers would wait, unless it could say that it has some. It would save one of a shard's nine wake-ups for an entry, and is what we would try next. |
 
 Counted on the wire, with seven processes on four starved cores and 250 writes a second, all packets between nodes fell only from 7.4 to 6.3 a write, read-backs and Raft included. One run each.
 So the counts above overstate what a busy cluster saves: its packets are joined by the waiting.
@@ -53,8 +53,8 @@ What is left grows with entries times processes. Entries are now 20 ms apart and
 
 ## Under faults
 
-`RandomFaultsTest` runs both ways of delivery. `hindsight faults` with seeds 9104 (the leader delivers) and 9205 (gateways do, through relays) lost and rolled back the ledger, and took stores down.
-No promise was broken in 18,400 acknowledged writes and three rebuilds. The checker cannot see which writes were staged.
+`RandomFaultsTest` passed 1,500 seeds for each way of delivery. `hindsight faults` with seeds 9104 and 9306 (the leader delivers) and 9205 (gateways do, through relays) lost and rolled back the ledger, and took stores down.
+No promise was broken in 24,856 acknowledged writes and nine rebuilds. The checker cannot see which writes were staged.
 
 ## Left open
 
