@@ -31,6 +31,11 @@ final class MergeInput extends RowRun {
   /** By the number of each of its graphs, the tag of an inserted row, or {@link #CLEARED}. */
   private final int[] graphTags;
 
+  /**
+   * Of the deletions that the first pass found to hide a row. Looking is slow, so few are again.
+   */
+  private final BitSet hidingSubjects = new BitSet();
+
   private final SegmentRows deletion;
   private final int[] keys = new int[BATCH];
   private final int[] keyEnds = new int[BATCH];
@@ -38,6 +43,7 @@ final class MergeInput extends RowRun {
   private final int[] unitedKeys = new int[BATCH];
   private final int[] unitedValues = new int[BATCH];
   private final int[] keyOfRow = new int[BATCH];
+  private int passes;
   private boolean keepsAll;
   private boolean backward;
   private Adjacency index;
@@ -137,6 +143,7 @@ final class MergeInput extends RowRun {
     this.backward = backward;
     index = backward ? segment.backward : segment.forward;
     place = -1;
+    passes++;
   }
 
   /** The next predicate in the union's ordinals, or the greatest int. */
@@ -226,6 +233,13 @@ final class MergeInput extends RowRun {
     deletion.predicate = predicates[place];
     deletion.object = backward ? key : value;
     deletion.graph = segment.graphOrdinals[tag >>> 1];
-    return around.holdsBelow(level, deletion);
+    if (passes > 1 && !hidingSubjects.get(deletion.subject)) {
+      return false;
+    }
+    boolean hides = around.holdsBelow(level, deletion);
+    if (hides) {
+      hidingSubjects.set(deletion.subject);
+    }
+    return hides;
   }
 }
