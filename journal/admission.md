@@ -264,7 +264,7 @@ Twelve of sixteen independent fault runs had 429s that took over 3 s, or 504s in
 
 | | 9503: late 429s, other failures | 9501 |
 |---|---|---|
-| 3cd6e8a | 1, 4 | over 250, over 40 in a longer run |
+| 3cd6e8a | 1, 4 | over 300, 34 |
 | One budget, and the write gate | 26, 1 | 50, 5 |
 | The ledger keeps its leader | 38, 2 | 988, 0 |
 | The checker warms its own client | 0, 0 | 44, 0 |
@@ -273,9 +273,9 @@ Twelve of sixteen independent fault runs had 429s that took over 3 s, or 504s in
 For 25,000 refusals the checker measured 0.7 s at the median and 7.1 s at most, the gateway 0 and 1.3 s, and the kernel 0.1 and 1.6 s. The checker's cold client shares two carrier threads with its proxies, and was seconds behind.
 Platform threads for it starved the cluster so that the run could not begin. It now sends 4,000 requests to a dummy server first. On two cores at the usual rates it is still late, by up to 0.5 s.
 
-**The 10 s writes were an election storm.** All of a run's first writes ended at the same moment, after five changes of leader in 9 s. A leader stepped down when no majority replied in 0.65 s, which on starved cores
+**The 10 s writes were an election storm.** All of a run's first writes ended at the same moment, after four elections in 9 s. A leader stepped down when no majority replied in 0.65 s, which on starved cores
 is ordinary, and each election was slower still. Members now bear silence for eight times the third slowest answer of the last 10 s, up to 2.5 s more. Only answers count, so a dead or cut-off peer adds nothing on a healthy machine.
-Both runs then had one change of leader. The price is a slower hand-over from a paused leader when the machines are also starved.
+Each run then had three elections in all, counting the first. The price is a slower hand-over from a paused leader when the machines are also starved.
 
 **The gateway could be late too**, by its code: the first lane took every request for new however long its body had taken, each holder began a new wait, and replicas were called overloaded after 1.5 and 4 s.
 Now one second counts from arrival, over lanes, holders and replicas. A request whose body is still coming is screened at its head. After that second nothing refuses it: lanes always take it, a replica that is answering
