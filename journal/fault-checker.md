@@ -395,6 +395,34 @@ The three planted bugs were caught again on dc3e0c8, with 92, 2,846 and 137 wron
 Reading the checker's changes for copies found no older check loosened. Three of the new ones are lax: after a rebuild, every 401 to a token for some stores is excused; one answer from a copy shows that a gateway uses them;
 and a gateway's last read stops unremarked at its first failure. Nothing checks that a pause moves no data, that a lost zone leaves holders, or that a copy keeps within its limit.
 
+## The failing seeds again, and the checker's gaps
+
+The causes of the open P5 faults are in [admission](admission.md#one-budget-and-three-causes-that-were-elsewhere). Each seed then ran once, with its setting, minutes and cores as above, beside builds and other clusters on the same cores.
+These runs were made by the one who changed the server and the checker.
+
+| Seed | Setting | Load | Answers | Acknowledged writes | Result |
+|---|---|---|---|---|---|
+| 9503 | GROUPS | 34 | 51,048 | 6,151 | Passed |
+| 9205 | SINGLE | 46 | 65,612 | 7,646 | Passed |
+| 9501 | Defaults* | 48 | 134,603 | 13,685 | Passed |
+| 9502 | COPIES | 48 | 41,567 | 5,606 | Passed |
+| 9406 | DISKS | 60 | 38,660 | 5,508 | Passed |
+| 9206 | DISKS, on code with rounds and the last change to lanes | 55 | 54,063 | 7,486 | Passed |
+| 1 | Three nodes and the checker on **one** core, `--reads 10 --writes 3 --faults pause` | 58 | | 512 | **2 Available, 1 Writable** |
+
+The last failed by two scans and one update of 344 entries, all of which began in the load's first seconds. Nothing shows yet, that early, how slow the cluster will be.
+
+| The checker | Now |
+|---|---|
+| Counted the first calm minute from its own start | From the load's |
+| Excused every 401 to a token for some stores after a rebuild | Only for a token that was made before that rebuild ended |
+| Took one answer from a copy as using copies | 80% of those that may, or 20% where copies cannot hold all |
+| Stopped a gateway's last read at its first failure | Tries for a minute, and fails the run if it cannot finish |
+| Knew only the stores of `--stores` | Asks a gateway for the others. Not run against `--url`. |
+| Did not check a copy's limit, or that a pause moves none | Samples the size each second, and compares the groups' holders around a pause. The first form never compared, since the load adds a predicate every 3 s. |
+| Got no plan learned for `misleading` | Also asks about forks whose hubs are too short for a run to notice. A plan was learned in the one run so far (seed 9009, three nodes), and P4 held. A guard that always renews was not planted. |
+| Counted its own cold start as the gateways' time | Warms its client first |
+
 ## Failures with relays
 
 One run of `LedgerLoad` with seven relays [had 1,566 failures](scale.md#relays), at a load average of 126, and kept no causes.
