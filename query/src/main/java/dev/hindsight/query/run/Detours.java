@@ -50,10 +50,15 @@ public final class Detours {
   /** Scouts go out once a run is to read this many short lists' worth of entries. */
   private static final int LEAST_UNSCOUTED = 4;
 
-  /** While they only agree with the plan, that rises by a factor each time, up to this many. */
-  private static final int MOST_UNSCOUTED = 64;
+  /** While they only agree with the plan, that rises each time, up to this many. */
+  private static final int MOST_UNSCOUTED = 1024;
 
-  private static final double UNSCOUTED_GROWTH = 1.1;
+  private static final double UNSCOUTED_GROWTH = 2;
+
+  /** The same once a detour has saved much, since then the next may too. */
+  private static final int MOST_UNSCOUTED_WHEN_WARY = 64;
+
+  private static final double UNSCOUTED_GROWTH_WHEN_WARY = 1.1;
   private static final int MAX_SCOUTED_PLANS = 16;
 
   /** An order of items. How each is best joined depends on the magnitude of its rows. */
@@ -92,6 +97,7 @@ public final class Detours {
   private final Map<Way, PreparedPlan> scouted = new ConcurrentHashMap<>(2);
 
   private volatile double unscouted = LEAST_UNSCOUTED;
+  private volatile boolean wary;
 
   Detours(PreparedPlan plan, Replanner replanner) {
     this.plan = plan;
@@ -137,6 +143,13 @@ public final class Detours {
     return (long) (unscouted * shortList(plan.choices()));
   }
 
+  /**
+   * The entries of a list that is not worth a round to avoid. It rises with the trust in the plan.
+   */
+  long shortList() {
+    return unscouted() / LEAST_UNSCOUTED;
+  }
+
   /** The plan with a block in the order that scouts have found. */
   PreparedPlan scouted(FreeBlock block, Reconnaissance.Order order, Catalog catalog) {
     if (scouted.size() >= MAX_SCOUTED_PLANS) {
@@ -154,13 +167,21 @@ public final class Detours {
   }
 
   void scoutsAgreed() {
-    unscouted = Math.min(MOST_UNSCOUTED, unscouted * UNSCOUTED_GROWTH);
+    unscouted =
+        wary
+            ? Math.min(MOST_UNSCOUTED_WHEN_WARY, unscouted * UNSCOUTED_GROWTH_WHEN_WARY)
+            : Math.min(MOST_UNSCOUTED, unscouted * UNSCOUTED_GROWTH);
+  }
+
+  void savedMuch() {
+    wary = true;
+    unscouted = LEAST_UNSCOUTED;
   }
 
   /** An order that has saved much is the next guess at such a list, unless the last still pays. */
   void scoutsWon(PreparedPlan way, LongList list, boolean savedMuch) {
     if (savedMuch) {
-      unscouted = LEAST_UNSCOUTED;
+      savedMuch();
       known.compute(
           hub(list.lookup(), list.entries()),
           (_, old) -> old != null && old.credit > 0 ? old : new Detour(way));

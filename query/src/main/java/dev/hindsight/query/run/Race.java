@@ -82,7 +82,7 @@ final class Race implements ListWatch {
 
   @Override
   public long shortList() {
-    return Detours.shortList(plan.choices());
+    return detours == null ? Detours.shortList(plan.choices()) : detours.shortList();
   }
 
   @Override
@@ -97,7 +97,14 @@ final class Race implements ListWatch {
       FreeBlock block = isMuch ? blockOf(list) : null;
       long inAll = isMuch && block == null ? Long.MAX_VALUE : (long) (GUESSING * unscouted(ways));
       RunStats guessed = guess(ways, list, run, inAll - run.entriesRead());
-      return guessed != null || block == null ? guessed : scout(ways, block, list, run);
+      if (guessed != null || !isMuch) {
+        return guessed;
+      }
+      RunStats scouted = block == null ? null : scout(ways, block, list, run);
+      if (scouted == null) {
+        goOn(ways, list, run);
+      }
+      return scouted;
     } catch (HindsightException failure) {
       if (MISHAPS.contains(failure.code()) && sink.reset()) {
         detours = null;
@@ -141,6 +148,9 @@ final class Race implements ListWatch {
     double spent = tried.work().micros();
     double hub = ENTRY_MICROS * list.entries();
     detour.account(tried.finished() ? hub - Math.max(sunk, spent) : -spent, hub);
+    if (tried.finished() && SURPRISE * tried.work().entries() < list.entries()) {
+      ways.savedMuch();
+    }
     return tried.finished() ? tried : null;
   }
 
@@ -168,12 +178,16 @@ final class Race implements ListWatch {
       }
       expedition.met(other.choices(), advice.order().members(), missed);
     }
+    return null;
+  }
+
+  private void goOn(Detours ways, LongList list, QueryRun run) {
     if (foreseen == 0) {
       ways.scoutsAgreed();
     }
-    double ahead = Math.min(Math.max((double) list.entries(), expedition.leastCost()), MOST_MICROS);
-    foreseen = run.entriesRead() + (long) (SURPRISE * ahead);
-    return null;
+    double ahead =
+        Math.max((double) list.entries(), expedition == null ? 0 : expedition.leastCost());
+    foreseen = run.entriesRead() + (long) (SURPRISE * Math.min(ahead, MOST_MICROS));
   }
 
   private RunStats detour(PreparedPlan other, Allowance allowance, QueryRun first) {
