@@ -39,7 +39,7 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Predictor](predictor.md) | Ratios pooled across shapes beat boosted trees. The model only proposes, and a trial decides. |
 | [Guard](guard.md) | A learned plan holds a lease, which it renews by being timed against the baseline. |
-| [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, and gateways share one search. |
+| [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, with sample rows across stores too. Gateways share one search, and forget one-off shapes. |
 | [Statistics log](statistics-log.md) | History is kept in copies that merge, with no consensus. |
 
 ## Writes and storage

@@ -1,7 +1,7 @@
 # Choice during the run
 
 **Decided:** a join keeps to its planned order until the index shows that a list is long. On local data, sample rows then weigh the
-other orders. Across stores, the replica announces the list and the gateway races a detour. Neither needs history.
+other orders. Across stores, the replica announces the list, the gateway races a guessed detour, and before the query reads much, [sample rows go to the stores](#scouts-across-stores). None of it needs history.
 
 ## The problem, and the measure that hid it
 
@@ -96,8 +96,62 @@ The `hostile` samples differ in size, from 500 to 1,500 queries.
 - The first detours asked the same lists by another join method. A hub belongs to a pattern and the ends that are sent, so that is what is avoided.
 - Entries are not the cost. Without key filters a detour sends each key to twelve stores, and can read half as much for more work. That made the baseline dearer, which would have
   flattered learning. So a detour's account is kept under the baseline too, though that is a kind of history.
-- **Missed:** across stores, too many queries still go astray, and a first query on `hostile` most of all. There the catalog gives the wide and the rare property one fan-out, so
+- **Missed at first:** across stores, too many queries still went astray, and a first query on `hostile` most of all. There the catalog gives the wide and the rare property one fan-out, so
   nothing but running shows which is which. Sample rows would cost a round for each step.
+
+## Scouts across stores
+
+The rounds that sample rows cost are worth paying once a query is to read 1,000 entries. So a guessed detour now gets a small allowance, and after it the same `Lookahead`
+runs at the gateway, with each pattern sampled by one round (`Plan.Sample`). Figures are counts from `explain --analyze`, seed 1, 4 million edges, `copies=off`, with learning, one run each.
+Each row adds to the last. Only 03b442b8 and later were committed.
+
+| Regret (astray), work in µs | `hubs`, first 2,000 | `hubs`, 10,000 to 12,000 | `hostile`, first 2,000 | `hostile`, after 6,000 or 8,000 |
+|---|---|---|---|---|
+| 3cd6e8a | 1.54 (9), 1,216 | | 6.32 (81), 2,411 | 1.78 (1), 1,308 |
+| Scouts, checks for lists, a guard on keys sent ahead | 1.35 (2), 1,733 | 1.34 (9), 1,360 | 2.26 (0), 1,998 | 1.45 (0), 1,257 |
+| A guess is allowed so many entries in all; scouted orders choose their methods | 1.38 (1), 1,540 | 1.37 (5), 1,223 | | 1.43 (0), 1,313 |
+| No guesses inside guesses | 1.37 (1), 1,549 | 1.32 (4), 1,194 | | 1.40 (0), 1,269 |
+| Earlier announcements, and fewer keys sent ahead | | 1.36 (2), 1,263 | | 1.11 (0), 1,168 |
+| Strict allowances, and quick trust in plain plans | | 1.26 (0), 1,272 | | |
+
+On `hubs` this buys the tail and not the mean: work is about what it was. Printing each step of the worst queries showed that three causes were not the order at all.
+
+- **Keys sent ahead.** The wide property was asked for before the rare one had dropped the rows. Such a request now always announces, and is thrown away if its keys are no longer all needed.
+- **Fetching lists to check a few rows.** The planner expected thousands of rows, and three came. `CheckOperator` compares the announced length with the rows in hand, and reads the smaller side.
+  That is the intersection across stores. One that skips through sorted lists is still not built: on a copy no query went astray without it.
+- **A replica announced a twelfth of the list**, having guessed the other keys from none. It now asks the degrees of sixteen.
+
+Wrong guesses: that guesses inside guesses and hopeful beliefs were still needed (both are gone); that a hub should count against every order from its start, when scouts that see it themselves also see
+which test drops it; and that a shard's share of a list goes by the number of stores, not of shards asked.
+
+**A third workload**, thrown away: 800,000 triples of papers in five stores, two of them sharded, with hubs as subjects too, and 3,150 queries in 21 forms, each with its exact best order. With nothing tuned to it, regret
+across stores was 1.16 with none astray. On a copy it was 1.34, and all ten astray had their constants in `VALUES`, which scouts could not see past. With that mended it is 1.08 and none.
+Later runs across stores had one or two astray, all under a bare `LIMIT`, where no list is announced. That is not mended.
+
+**What plain shapes pay** is the rounds of announcements and of scouts that only agree. Mean work in µs with `copies=off`, for the second half of the queries:
+
+| | 89dfa10 | 3cd6e8a | Threshold rises 10% a time | It doubles until a detour has saved much |
+|---|---|---|---|---|
+| Stand-in, 8,000 queries | 626 | 646 | 672 | 655 |
+| Drug data, 4,000 | 1,796 | 2,305 | 2,301 | 2,406 |
+
+So the target of 3% is missed across stores, though 89dfa10's `explain` leaves out what a re-plan threw away. I first blamed the stricter rule for sending keys ahead, and loosening it changed nothing (674).
+Half of the drug data's loss is one text search, whose cause was not found. For the rest I suspect that a list inside a fragment is priced as if all of it travelled.
+
+## What a new shape costs
+
+Three percent of queries are one-off shapes, and I expected planning them to be the tail on one core. It is not. For 4,000 one-off shapes of the stand-in, in CPU time on one core of a busy machine:
+
+| On a copy: mean (p99) in ms | Shapes 100 to 500 | 500 to 2,000 | Warm | Garbage, KB |
+|---|---|---|---|---|
+| Before 0185aa3c | 0.87 (3.4) | 0.88 (2.7) | 0.29 (1.1) | 303 |
+| With a greedy plan as a bound, no join methods on a copy, sources proved once | | | 0.12 (0.6) | 108 |
+| And stopping at a greedy plan under 20 µs | 0.95 (4.4) | 0.39 (1.7) | 0.15 (0.7) | 80 |
+
+The last was dropped: its plans were 3% dearer, for no gain above the noise. Across stores, warm planning went from 0.43 to 0.21 ms.
+
+The tail was what the shapes *left behind*, which the collector copied. In a flood, a shape is now remembered only when it comes again. The learning thread took 1.8% of a core at 300 queries a second, half of it
+looking for searches, and 1.3% of the queries on a copy ran a learned plan. So on a copy only a class that has cost 50 ms is searched, and none starts on an untried plan.
 
 ## Sharing the search
 
