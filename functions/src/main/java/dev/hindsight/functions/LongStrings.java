@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import java.util.regex.Pattern;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.text.Normalizer;
@@ -14,6 +15,8 @@ final class LongStrings {
   private static final int SHORT_PART = 256;
   private static final int PIECE = 512;
   private static final int MAX_MARKS_IN_A_ROW = 256;
+
+  private static final Pattern INNER_SIGMA = Pattern.compile("Σ(?=[\\p{Lu}\\p{Ll}])");
 
   private LongStrings() {}
 
@@ -47,7 +50,9 @@ final class LongStrings {
   }
 
   static String lowerCase(String text) {
-    return inPieces(text, piece -> piece.toLowerCase(Locale.ROOT));
+    // For each capital sigma the JDK walks to both ends of its word.
+    String easier = text.length() > PIECE ? INNER_SIGMA.matcher(text).replaceAll("σ") : text;
+    return inPieces(easier, piece -> piece.toLowerCase(Locale.ROOT));
   }
 
   /** Changes the case piece by piece. Pieces end with a word, since a last sigma is special. */
