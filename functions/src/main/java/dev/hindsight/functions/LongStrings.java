@@ -1,11 +1,11 @@
 package dev.hindsight.functions;
 
-import java.util.regex.Pattern;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * What the JDK's string methods do, in linear time. On some long strings theirs grows with the

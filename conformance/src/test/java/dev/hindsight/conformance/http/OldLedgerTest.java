@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,32 @@ class OldLedgerTest {
   private static final String ASK = "ASK { ?s <urn:new> ?o }";
 
   @TempDir Path folder;
+
+  @Test
+  void aCopyFromBeforeARevocationDoesNotBringItsTokenBack() throws Exception {
+    Path ledger = folder.resolve("ledger");
+    String order = "{\"name\": \"ann\", \"read\": [\"*\"]}";
+    String token;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+      token = root.send("POST", "/tokens", "application/json", order).json().get("token").asText();
+      TestFolders.copy(ledger, folder.resolve("old"));
+      root.send("DELETE", "/tokens/ann").ok();
+      assertEquals("{\"stores\":{\"a\":[],\"b\":[]}}", root.get("/predicates").body().strip());
+    }
+    Folders.delete(ledger);
+    Files.move(folder.resolve("old"), ledger);
+
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.unreadyGateway("root-token", List.of(), List.of());
+      LedgerAdmin admin = new LedgerAdmin(cluster.networks.start("operator"), List.of("hub"));
+      SmallCluster.await(
+          () ->
+              admin.statuses().getFirst().state().contains("a rebuild")
+                  || client.get("/ready").status() == 200);
+      assertEquals(503, client.token(token).query(ASK).status());
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -30,9 +30,9 @@
  *
  * <h2>On disk</h2>
  *
- * <p>{@code raft-2/} holds Ratis' checksummed log and the last two snapshots; the number is the
+ * <p>{@code raft-N/} holds Ratis' checksummed log and the last two snapshots; the number is the
  * format. A snapshot is taken every 15,000 log entries and at a clean stop, names its format and
- * ends in a CRC-32C. A member renames a folder of format 1, and leaves one of any other format
+ * ends in a CRC-32C. A member renames a folder of an older format, and leaves one of a newer
  * untouched. The log's folder is synced before an entry in a new file counts.
  */
 @NullMarked
