@@ -217,15 +217,18 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
-  void aRedrawMovesNoButtonAndKeepsASelection() {
+  void aRedrawMovesNoButtonAndKeepsASelectionAndItsScrolling() {
     load("a", numbered(3000));
     browser.hurryClock();
     browser.click("Running");
-    var first = beginEndless("first");
+    String mark = "first" + "\n#".repeat(50);
+    var first = beginEndless(mark);
+    browser.script("document.querySelector('#running pre').scrollTop = 40");
     browser.pointAt("#running button");
     browser.script("getSelection().selectAllChildren(document.querySelector('#running pre'))");
     var second = beginEndless("second");
-    assertEquals(ENDLESS + "#first", browser.script("return String(getSelection())"));
+    assertEquals(ENDLESS + "#" + mark, browser.script("return String(getSelection())"));
+    assertEquals(40L, browser.script("return document.querySelector('#running pre').scrollTop"));
 
     cancelOldest();
     first.join();
@@ -234,6 +237,28 @@ class ConsoleTest extends OnSmallCluster {
     assertEquals(1, client.get("/queries").json().get("queries").size());
     cancelOldest();
     second.join();
+  }
+
+  @Test
+  void pinIsForTheShapeThatWasShownThoughAnotherBecomesTheBusiest() {
+    client.query("ASK { ?s <urn:shown> ?o }").ok();
+    browser.hurryClock();
+    browser.click("Shapes");
+    browser.awaitText("#shape button", "Pin to baseline");
+    Object shown = browser.script("return document.querySelector('#shape .card').dataset.key");
+    browser.pointAt("#shape button");
+    SmallCluster.await(
+        () -> {
+          client.get("/sparql?cache=off&query=" + Client.encode("ASK { ?s <urn:rival> ?o }")).ok();
+          return client.get("/shapes").json().path(0).toString().contains("urn:rival");
+        });
+    browser.awaitText("#shape-list", "rival");
+
+    browser.clickWherePointing();
+
+    browser.awaitText("#shape tbody", "pinned by an operator");
+    assertTrue(client.get("/shapes/" + shown).json().get("pinned").asBoolean());
+    client.send("POST", "/shapes/" + shown + "/forget").ok();
   }
 
   private void cancelOldest() {
