@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static dev.hindsight.conformance.http.SmallCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,7 +17,9 @@ import dev.hindsight.gateway.access.SignOn;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -238,13 +241,40 @@ class CallersTest extends OnSmallCluster {
               () ->
                   proxied.query(
                       "ASK { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f FILTER(CONCAT(?b, ?d, ?f) = '') }"));
-      await(() -> !root.get("/queries").json().get("queries").isEmpty());
-      JsonNode listed = root.get("/queries").json().get("queries").get(0);
+      // A request that has just been answered may still be listed, ahead of this one.
+      await(() -> !listedAs("CONCAT").isEmpty());
+      JsonNode listed = listedAs("CONCAT").getFirst();
       root.send("DELETE", "/queries/" + listed.get("id").asText()).ok();
       assertEquals(499, endless.join().status());
+      await(() -> listedAs("CONCAT").isEmpty());
       assertEquals("erin", listed.get("caller").asText());
       assertEquals(row.getValue(), listed.get("client").asText());
     }
+  }
+
+  private List<JsonNode> listedAs(String text) {
+    return root.get("/queries")
+        .json()
+        .get("queries")
+        .valueStream()
+        .filter(each -> each.get("text").asText().contains(text))
+        .toList();
+  }
+
+  @Test
+  void theSlowLogNamesTheCallerAndNotTheText() {
+    load("a", numbered(3000));
+    String endless = "ASK { ?a ?p ?b . ?c ?q ?d . ?e ?r ?f FILTER(CONCAT(?b, ?d, ?f) = 'secret') }";
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream usual = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      make(root, "frank", "").get("/sparql?timeout=2.2&query=" + Client.encode(endless));
+      await(() -> log.toString(UTF_8).contains("caller frank"));
+    } finally {
+      System.setErr(usual);
+    }
+    assertFalse(log.toString(UTF_8).contains("secret"));
   }
 
   @Test
