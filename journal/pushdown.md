@@ -65,3 +65,31 @@ A `LIMIT` with no order is pushed down as the size of the first page, and the cu
 join. The triangle shape peaks at 1,632 rows for 360 answers and takes 1.1 ms; the shared-enzyme cycle has 863 for 532.
 There is little to save there. The second shape above would gain more from a simpler thing, which is not built: letting
 a fragment go on with a pattern whose far end the gateway holds, so that it returns about 1,600 rows.
+
+## Beside Virtuoso
+
+`bench survey --stores a,b --items 1000,100000 --each 1s --peer URL`, with Virtuoso from conda-forge on loopback and `ThreadsPerQuery=1`. Both took turns on three cores of a busy machine, in one run, so these are hints.
+Hindsight had one replica and a serving copy. A ratio is its median over Virtuoso's.
+
+| Tasks | 1,000 items | 100,000 |
+|---|---:|---:|
+| Joins of five patterns: recurring, one-off. They run first, on a cold process. | 1.09, 2.18 | 1.04, 1.58 |
+| Exports | 0.03 to 0.16 | 0.02 to 0.10 |
+| Aggregates, sorts and lists | 0.02 to 1.45 | 0.02 to 0.86 |
+| Reading a graph, and look-ups under `GRAPH ?g` | 0.35 to 0.55 | 0.20 to 0.49 |
+| Paths and text filters | 0.07 to 0.36 | 0.02 to 0.19 |
+| Updates of one item or graph | 3.2, 4.7 | 2.9, 4.2 |
+| Other updates | 2.6 to 4.2 | 0.14 to 1.33 |
+| Loads; JSON-LD | 0.72 to 1.19; 2.9 | 0.23 to 0.36; Virtuoso fails |
+
+Small updates took 10 to 20 ms, on a shared disk where a plain insert took 7 ms or more. I did not find out whether Virtuoso syncs a commit. It fails or answers wrongly in seven tasks, and did not finish parsing a `VALUES` of 300,000 items, so that task was left out.
+
+The first run had three gaps among queries, at 300,000 items. The runs differ in size and in the machine's load.
+
+| Ratio | `SUM` | `MAX` | `GROUP BY` with `COUNT` |
+|---|---:|---:|---:|
+| A row at a time, each value parsed | 2.5 | 3.3 | 2.3 |
+| A batch at a time, and a repeated value parsed once | not warm | 1.2 | 2.0 |
+| And the scan in the order of objects, at 100,000 | 0.37 | 0.50 | 0.82 |
+
+From 100,000 items to a million, no task's time grew by more than 12.8 times, once the cluster had settled. In a first run the lists and exports, timed in the seconds after the load, grew by up to 39 times; timed later and for longer, by 7.5 to 11.7.

@@ -23,5 +23,5 @@ So nothing was changed. Of the gateway's samples 88% were in building segments, 
 
 A replacement clears the graphs that its snapshot knows, and conflicts with any new one, or a write that made a graph would survive in part. Its files stay prepared, so another attempt is cheap.
 
-`drop-store` is a change of layout and not a clear, so it works when the store's nodes are dead. Graphs never change their home, on which serving copies rely, so the names stay with the store's id.
+`drop-store` is a change of layout and not a clear, so it works when the store's nodes are dead. Serving copies rely on graphs keeping their homes, so the names stay with the store's id.
 The first version ended only running copies; one that was on disk meanwhile would have served the dropped rows again. The drop now counts as its shards' last commit, which no copy can fetch.
