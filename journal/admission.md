@@ -289,3 +289,6 @@ Refusing plain writes too while commits were slow was tried. Nothing then timed 
 
 **Slow replicas behind an idle loop.** On 16 cold machines, 46 queries a second for each gateway took 4.7 s and timed out with no refusal, since only a late loop narrowed a lane. A request that has used an eighth of its timeout
 now narrows it too, and newcomers that are as impatient are refused while late requests outnumber quick ones. Judging by a fixed time would have closed the lane to `SERVICE`. This was only simulated (`LaneTest`).
+
+Afterwards, three nodes on three cores with 2 million edges, and the driver on a fourth, of a busy machine; one run each. Offered 3,000 a second straight after its load, the cluster failed nothing,
+and refused in 14 ms at the median and 1.1 s at p99. At twice its peak of 3,950 it served 107% of that, and refusals took 29 ms at p99.

@@ -408,6 +408,7 @@ These runs were made by the one who changed the server and the checker.
 | 9502 | COPIES | 48 | 41,567 | 5,606 | Passed |
 | 9406 | DISKS | 60 | 38,660 | 5,508 | Passed |
 | 9206 | DISKS, on code with rounds and the last change to lanes | 55 | 54,063 | 7,486 | Passed |
+| 9013 | GROUPS for 4 minutes, on that code; its first options were not kept | 54 | 49,730 | 6,732 | Passed |
 | 1 | Three nodes and the checker on **one** core, `--reads 10 --writes 3 --faults pause` | 58 | | 512 | **2 Available, 1 Writable** |
 
 The last failed by two scans and one update of 344 entries, all of which began in the load's first seconds. Nothing shows yet, that early, how slow the cluster will be.
