@@ -33,7 +33,8 @@ Each row is against the one before it, in one run of 30,000 queries. A step is a
 | 3cd6e8a | 417 | 142 | 3,933 | 21,382 | 1,820 | 130 KB |
 | 1b9bf23 | 233 | 85 | 2,164 | 8,442 | 1,216 | 41 KB |
 
-The one-offs' gain includes quicker planning, which was other work. A whole gateway on that machine went from 0.554 to 0.406 ms with the first two steps, in one run each.
+The one-offs' gain includes quicker planning, which was other work. A whole gateway on that machine, with writes, took 0.554 ms at first, 0.406 after two steps and 0.306 at the end (78869c8).
+Those are single runs, the first less warm than the others, and they include other changes of the same day. At the end storage was 31% of it, HTTP with the kernel's sending 20%, and the operators 10%.
 
 **Batches.** A look-up is a chain: the directory, the table of the starts, the start, the table of the values, the values. The old code walked it once for a batch to warm the cache, and then again for
 each key. Now each link is one short loop over all keys, and what it finds is kept. A look-up takes 1,050 ns alone, 240 among eight and 165 among 64.
