@@ -138,6 +138,26 @@ Later runs across stores had one or two astray, all under a bare `LIMIT`, where 
 So the target of 3% is missed across stores, though 89dfa10's `explain` leaves out what a re-plan threw away. I first blamed the stricter rule for sending keys ahead, and loosening it changed nothing (674).
 Half of the drug data's loss is one text search, whose cause was not found. For the rest I suspect that a list inside a fragment is priced as if all of it travelled.
 
+## On seeds not tuned to
+
+`bench regret --edges 4M --seed 23 --rate 200` at 67616c94, one run each. No query of the 28,000 went astray.
+
+| Regret | At first | 30 s | 2 minutes | After the bulk load |
+|---|---|---|---|---|
+| `hubs`: a copy, the stores | 0.94, 1.03 | 1.11, 1.13 | 1.03, 1.07 | |
+| `hostile`: a copy, the stores | 1.12, 1.87 | 1.05, 1.12 | 1.04, 1.07 | 1.04, 1.12 |
+
+`bench goodput --warmup 70s --step 10s --hold 30s --draws 30000 --connections 500`, same commit, seed 31, 4 million edges, one replica, three cores for all roles. One run each, side by side with the scenarios on a machine that ran nothing else:
+
+| | Peak | Best step of 10 s | Held for 30 s | CPU a query at that rate, ms |
+|---|---|---|---|---|
+| Stand-in | 8,426 | 6,279 | yes | 0.32 |
+| `hostile` | 9,799 | 8,372 | no: p99 44 ms, 254 refused | 0.25 |
+| `hubs` | 6,422 | 4,174 | no: p99 53 ms | 0.45 |
+
+With copies, `contention` met its 3 targets. `staleness` met 5 of 6: 225 queries were refused after the delete, and in a repeat that was when the worn copy began to be rebuilt. `thrash` met 12 of 13, and no pause moved a copy,
+but 38 plans changed from the first pause on against 12 before, with only 6 adoptions. Starting no new class on an untried plan did not mend that (34 against 9). The model also chose plans when small writes had moved the counts, and on a copy it no longer does.
+
 ## What a new shape costs
 
 Three percent of queries are one-off shapes, and I expected planning them to be the tail on one core. It is not. For 4,000 one-off shapes of the stand-in, in CPU time on one core of a busy machine:

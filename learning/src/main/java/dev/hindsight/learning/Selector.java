@@ -157,14 +157,16 @@ final class Selector {
     if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
       return selection;
     }
-    // On a copy the join mends its own order, so a plan that no trial has borne out gains little.
-    return shared.get().bySignature().isEmpty() || ShapeClass.isOnCopy(cell.shapeClass())
+    return shared.get().bySignature().isEmpty()
         ? selection
         : predicted(cell, selection, "the history of other shapes predicts");
   }
 
   /** The selection, or a plan that the model is sure is much better. The guard tries it at once. */
   private Selection predicted(Cell cell, Selection selection, String basis) {
+    if (ShapeClass.isOnCopy(cell.shapeClass())) {
+      return selection; // The join mends its own order, so an untried plan gains little.
+    }
     Catalog catalog = selection.catalog();
     Beliefs beliefs = beliefs(cell);
     double current =
