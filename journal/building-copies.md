@@ -51,3 +51,6 @@ On five cores, at 1,500 queries a second on a copy of 30 million edges, loading 
 Every answer still came from the copy. Parsing and three replicas' links and merges shared those cores with the queries, so that says little about 32. **The target of twice was not shown to be met.**
 
 A bulk delete wore a copy, and its rebuild began at once, on every store, while the replicas merged. A worn copy now serves on for 10 s, and its successor asks one store at a time.
+A merge also looks below only once for a deletion that hides nothing. The delete then cancels its load before any rebuild begins.
+**The staleness scenario still misses** with all roles on four cores: at 3,000 queries a second it refused 1,101 queries around the load and 7,611 around the delete, at the commit and again at the merge 20 s later.
+The machine's load was 40, where an earlier commit on a quiet one had refused 225, so it is not known whether these changes helped or harmed.

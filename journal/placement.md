@@ -139,6 +139,8 @@ And half of a typical predicate's bytes are names that others have too, so a nam
 
 **Forwards stay at 70 to 75%** at this room. They follow from memory: the simulation's 59% had room for 0.54.
 
+**One vocabulary misses.** In the hostile workload every store has every predicate, so a shape needs much of the graph. Eight gateways with room for half served from copies 30 s after the first query, but only about half of the queries needed no store; the rest were mixed.
+
 ## Data that grows
 
 The fault checker (seed 9403) saw a gateway with no copy for 35 s while data outgrew its limit. Reading the code gave three causes. A gateway rested ever longer after builds that did not fit, even once it had a new scope.
