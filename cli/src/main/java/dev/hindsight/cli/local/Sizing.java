@@ -26,6 +26,14 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
           "-XX:Tier4CompileThreshold=100000",
           "-XX:Tier4BackEdgeThreshold=300000");
 
+  /** The JVM's own limits, which {@code jvm.options} lowers. Many loops repay the compiling. */
+  private static final List<String> INLINE_FULLY =
+      List.of(
+          "-XX:FreqInlineSize=325",
+          "-XX:InlineSmallCode=2500",
+          "-XX:MaxInlineLevel=15",
+          "-XX:LoopUnrollLimit=60");
+
   static Sizing ofThisMachine(ClusterConfig config) {
     long bytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -91,6 +99,9 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     if (cores <= FEW_CORES) {
       options.addAll(OPTIMIZE_LATE);
     }
+    if (loops(node) > FEW_CORES) {
+      options.addAll(INLINE_FULLY);
+    }
     options.addAll(extra);
     return options;
   }
@@ -125,12 +136,12 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
 
   /** The size follows the loops, which make the garbage. ZGC would fill all that it is given. */
   private List<String> heapShape(NodeConfig node, long heapMib) {
-    long usualMib = Math.min(heapMib / 2, 512 + 384L * loops(node));
     if (mustNotPause(node)) {
-      return List.of("-XX:SoftMaxHeapSize=" + usualMib + "m");
+      return List.of(
+          "-XX:SoftMaxHeapSize=" + Math.min(heapMib / 2, 512 + 384L * loops(node)) + "m");
     }
     return node.has(Role.GATEWAY)
-        ? List.of("-Xms" + usualMib / 2 + "m")
+        ? List.of("-Xms" + Math.min(heapMib / 3, 448L * loops(node)) + "m")
         : List.of("-Xms" + SMALLEST_HEAP_MIB + "m", "-Xmn32m");
   }
 }
