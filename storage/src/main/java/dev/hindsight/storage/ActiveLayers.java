@@ -205,18 +205,32 @@ final class ActiveLayers {
     return 0;
   }
 
-  /** All of a layer's rows for the pattern, matching or not. */
+  /** No fewer than a layer's rows for the pattern in the wanted graphs, matching or not. */
   long rowCount(int place) {
-    return seekAgain(place).skipAll();
+    Layer.Rows again = seekAgain(place);
+    return again instanceof GraphRows ? again.remaining() : again.skipAll();
   }
 
   private Layer.Rows seekAgain(int place) {
-    return requireNonNull(aside.seek(levels[place], wantedSubject, wantedPredicate, wantedObject));
+    Layer.Rows scan =
+        requireNonNull(aside.seek(levels[place], wantedSubject, wantedPredicate, wantedObject));
+    return graphs == null ? scan : requireNonNull(pick(levels[place], scan, graphs));
+  }
+
+  /** Whether the index by graph can count a layer's matches, newer rows aside. */
+  private boolean isCountedByGraph(int place) {
+    return stack.layers[levels[place]] instanceof Segment segment
+        && segment.graphIndex != null
+        && !segment.hasDeletions
+        && graphs != null
+        && wantedSubject == 0
+        && wantedObject == 0
+        && (!distinct || graphs.length == 1 || !segment.repeatsTriples);
   }
 
   /** Whether to count a layer's rows whole, less the few that newer rows hide. */
   boolean isWorthCorrecting(int place) {
-    if (!isWhole(place)) {
+    if (!isWhole(place) && !isCountedByGraph(place)) {
       return false;
     }
     long allowed = Math.min(MAX_CORRECTIONS, rowCount(place) / ROWS_PER_CORRECTION);
@@ -226,8 +240,29 @@ final class ActiveLayers {
     return allowed >= 0;
   }
 
-  /** How many of a whole layer's matches the newer ones hide. */
-  long hiddenMatches(int place) {
+  /** Counts the matches of a layer that is worth correcting, and has not been read from. */
+  long countCorrected(int place) {
+    long all;
+    if (isWhole(place)) {
+      SegmentRows whole = (SegmentRows) rows[place];
+      all = distinct ? whole.skipTriples() : whole.skipAll();
+    } else {
+      LayerLink link = link(place);
+      all =
+          GraphRows.count(
+              requireNonNull(segment(place)),
+              Arrays.stream(requireNonNull(graphs))
+                  .distinct()
+                  .filter(graph -> counts(place, graph))
+                  .map(link::ordinal),
+              wantedPredicate == 0 ? 0 : link.ordinal(wantedPredicate),
+              rows[place].pause);
+    }
+    return all - hiddenMatches(place);
+  }
+
+  /** How many of a layer's matches the newer ones hide. */
+  private long hiddenMatches(int place) {
     Set<Triple> mentioned = new HashSet<>();
     for (int newer = place + 1; newer < count; newer++) {
       LayerLink link = link(newer);
@@ -242,9 +277,12 @@ final class ActiveLayers {
       Layer.Rows row = aside.seek(levels[place], triple.subject, triple.predicate, triple.object);
       int all = 0;
       int lost = 0;
-      for (; row != null && row.advance(); all++) {
+      while (row != null && row.advance()) {
         int held = link(place).id(row.graph);
-        lost += isHidden(place, triple.subject, triple.predicate, triple.object, held) ? 1 : 0;
+        if (counts(place, held)) {
+          all++;
+          lost += isHidden(place, triple.subject, triple.predicate, triple.object, held) ? 1 : 0;
+        }
       }
       hidden += !distinct ? lost : all > 0 && lost == all ? 1 : 0;
     }

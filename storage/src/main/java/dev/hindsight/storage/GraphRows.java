@@ -1,8 +1,10 @@
 package dev.hindsight.storage;
 
 import static dev.hindsight.storage.GraphIndex.BLOCK_ROWS;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a pattern in some graphs of a segment, in the order of its forward index. */
@@ -73,6 +75,21 @@ final class GraphRows extends Layer.Rows {
     }
     Arrays.sort(numbers, 0, count);
     return new GraphRows(segment, index, Arrays.copyOf(numbers, count), scan.pause);
+  }
+
+  /** Counts the rows in some graphs, given by ordinal. The predicate is as for {@link #seek}. */
+  static long count(Segment segment, IntStream graphs, int predicate, Runnable pause) {
+    int[] numbers = graphs.map(segment.graphs::numberOf).filter(it -> it >= 0).sorted().toArray();
+    if (predicate == 0) {
+      return Arrays.stream(numbers).mapToLong(number -> segment.graphs.rows[number]).sum();
+    }
+    GraphRows rows = new GraphRows(segment, requireNonNull(segment.graphIndex), numbers, pause);
+    rows.seek(0, predicate, 0);
+    long count = 0;
+    while (rows.nextRow()) {
+      count++;
+    }
+    return count;
   }
 
   /** The predicate, if there is one, must have rows in the segment. */

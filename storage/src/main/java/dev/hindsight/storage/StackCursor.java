@@ -192,10 +192,7 @@ final class StackCursor implements ShardView.Cursor {
       if (copying) {
         count += active.rows(position).skipAll();
       } else if (!started && active.isWorthCorrecting(position)) {
-        SegmentRows rows = (SegmentRows) active.rows(position);
-        count +=
-            (active.distinct ? rows.skipTriples() : rows.skipAll())
-                - active.hiddenMatches(position);
+        count += active.countCorrected(position);
       } else {
         while (advance()) {
           count++;

@@ -62,6 +62,31 @@ class CursorPauseTest {
   }
 
   @Test
+  void butCountingALargeGraphExaminesOnlyNewerRows() {
+    try (ShardStore store = ShardStore.open(folder.resolve("store"))) {
+      Term other = Term.iri("urn:other");
+      List<Quad> own = Quads.range(0, ROWS);
+      List<Quad> twins =
+          own.stream()
+              .map(it -> new Quad(it.subject(), it.predicate(), it.object(), other))
+              .toList();
+      store.apply(1, Quads.loading(folder, Stream.concat(own.stream(), twins.stream()).toList()));
+      store.apply(2, ShardChange.of(List.of(), own.subList(0, 3), twins.subList(0, 5)));
+      assertEquals(
+          0,
+          pauses(
+              store,
+              (view, cursor) -> {
+                int[] graphs = {Quads.find(view, Quads.GRAPH)};
+                cursor.seekQuads(0, 0, 0, graphs);
+                assertEquals(ROWS - 3, cursor.skipAll());
+                cursor.seekTriples(0, 0, 0, graphs);
+                assertEquals(ROWS - 3, cursor.skipAll());
+              }));
+    }
+  }
+
+  @Test
   void whileLookingForGraphsOrTryingEveryPredicate() {
     try (ShardStore store = ShardStore.open(folder.resolve("store"))) {
       List<Quad> quads =

@@ -36,7 +36,7 @@ class ModelTest {
   private int graphCount;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 12));
+    return IntStream.range(0, Integer.getInteger("seeds", 15));
   }
 
   @ParameterizedTest
