@@ -104,6 +104,30 @@ class WideDataTest extends OnSmallCluster {
   }
 
   @Test
+  void tooManyGraphsWithNoPrefixAreRefusedAndVeryManyAreDropped(@TempDir Path folder)
+      throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client full = own.gateway();
+      // Another store's claims leave only prefixes of three digits, each with too few names.
+      for (int digits = 10; digits < 50; digits++) {
+        full.send("POST", "/claim?store=a&prefix=urn:g" + digits + "x").ok();
+      }
+      IntFunction<String> quad =
+          i -> "<urn:s> <urn:p> <urn:o> <urn:g" + (100 + i % 400) + ":" + i + ">";
+      Client.Reply refused = loadQuads(full, lines(250_001, quad));
+      assertEquals("400 LIMIT_EXCEEDED", refused.problem());
+      assertTrue(refused.body().contains("250,000 graphs"), refused.body());
+      assertEquals(List.of(), full.quads());
+
+      loadQuads(full, lines(130_000, quad)).ok();
+      assertEquals(0, full.get("/stores").json().findValues("prefixes").getLast().size());
+      full.update("DROP ALL").ok();
+      full.update("INSERT DATA { GRAPH <urn:g107:7> { <urn:a> <urn:p> <urn:b> } }").ok();
+      assertEquals(List.of("a,p,b,g107:7"), full.quads());
+    }
+  }
+
+  @Test
   void aSmallWriteMakesRoomInAFullCatalog(@TempDir Path folder) throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
       Client full = own.gateway();
