@@ -59,6 +59,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Long loads](long-loads.md) | While loads come, a new segment rests for a time that goes with its size. |
 | [Prepared loads](prepared-loads.md) | A load's terms are linked before it commits, so applying it stalls nothing. |
 | [Wide loads](wide-loads.md) | A load with very many graphs or predicates declares their names first. |
+| [Many graphs](many-graphs.md) | The catalog keeps names while they fit, then prefixes. Segments index each graph by blocks of rows. |
+| [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads them again. |
 
@@ -89,9 +91,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 | Entry | Decided |
 |---|---|
-| [Many graphs](many-graphs.md) | The catalog keeps names while they fit, then prefixes. Segments index each graph by blocks of rows. |
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The reference point](first-complete.md) | Later versions are measured against the tag `first-complete`. |
 | [Earlier runs](earlier-runs.md), [scale runs](scale-runs.md) | Nothing: they keep the measurements of earlier commits. |
-| Upgrades | [formats](formats.md): renaming the ledger's folder makes the first release stop, where a new label would have made it start empty |

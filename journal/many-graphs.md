@@ -38,6 +38,23 @@ Two cases are left. Prefixes found for two stores can overlap, if one has over 1
 A segment's list of graphs was objects, 40 bytes each, and a load's statistics held every name. They are now two arrays, and a set that is bounded by the catalog's limit.
 Segments of the first format have no index until they are next merged.
 
+## Counting a large graph
+
+I had timed only small graphs. At 300 million edges, counting a store's own graph of 13 million took over 10 s from the copy: it examined each row, behind a filter sized for the whole copy.
+The store has one graph, and just adds up its index. Now the copy takes each graph's row count, or a predicate's tags in its blocks, less what newer layers hide.
+Sending large graphs to the stores again was not built: a copy stands in for a store that is down, and reads such a graph no slower.
+
+| 20 million edges, a graph of 3 million; ms, the median of three on a busy machine | 89dfa10 | `copies=off` | The copy, before | After |
+|---|---:|---:|---:|---:|
+| Count it, under `GRAPH` and with `FROM` | 47, 49 | 21, 16 | 735, 816 | 11, 7 |
+| Its count for each predicate | 3,557 | 17 | 1,081 | 46 |
+| Count everything | 15 | 16 | 6 | 9 |
+| A count for each predicate | over 20,000 | 18 | 7 | 12 |
+| A count for each graph | over 20,000 | over 8,000 | 1,844 | 1,870 |
+| Its Graph Store `GET`, the better of two | 4,973 | 2,546 | 2,412 | 2,444 |
+
+A count for each graph still reads every row, and without a copy sends them all to the gateway, because shards group only where one store is asked.
+
 ## Ten million graphs
 
 Three triples in each, one shard with one replica, a 3 GB gateway, all on three cores of a machine whose other cores and disk were busy. Single runs from one client, so they are hints.
