@@ -62,7 +62,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Many graphs](many-graphs.md) | The catalog keeps names while they fit, then prefixes. Segments index each graph by blocks of rows. |
 | [Formats](formats.md) | Renaming the ledger's folder makes the first release stop, where a new label would have made it start empty. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
-| [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads them again. |
+| [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 
 ## The ledger
 

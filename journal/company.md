@@ -42,6 +42,10 @@ revokes them all, at the cost of a look-up for each generation. The root token i
 One node on two cores answered a two-step join of 400 rows to `wrk`, in 25 rounds of own, signed-on, signed-on, own. Runs of 5 s in plain alternation had varied by 10%, too much to tell.
 A signature is checked once a minute for each token; other requests pay one hash. Reads write no audit line.
 
+As a share of the peak: one TLS node on two cores served the stand-in of a million edges to 64 waiting clients with `oidc-provider`'s token, at 5,890 queries a second with 5% writes.
+Of 11,415 CPU samples (JFR's `jdk.CPUTimeSample`, 30 s), 144 were in `gateway.access` or the JWT library and 55 in `gateway.audit`: **1.7% together**. That includes the checks of rights that any token needs, and leaves out
+the longer header. Three alternating pairs of 10 s gave 4,577 to 4,909 a second with our own token and 4,269 to 5,732 signed on, which is noise. One user's token was used; each further active one adds a signature a minute.
+
 The log names the graphs that a write cleared, and not its text, which would put triples of every store on each gateway's disk. It is written after the answer and not synced:
 waiting for a disk would make a gateway's disk part of every write.
 

@@ -32,3 +32,9 @@ After a failed sync, Linux may show bytes that it will never write. So each star
 
 Ratis never syncs the log's folder. On ext4 a new file's own sync happens to cover its name, but nothing promises that. Members now list the folder at each entry and sync it when the names
 have changed, which was 3% of a leader's samples at 1,500 writes a second. Its time stamp would be cheaper, but can miss two changes in one tick.
+
+## Revocations
+
+Replicas keep no tokens, so a ledger put back to just before a revocation passed the roll call, and the revoked token got a 200. The manual told operators to revoke again.
+A revocation is now followed by a write that deletes a quad which cannot exist, so the default store's replicas know a later version than such a copy. It waits 1.5 s at most,
+since a revocation must work while that store is down; only then is the gap still open. Giving replicas the settings would close it for all of them, at the price of a new kind of commit, and was not built.

@@ -34,3 +34,17 @@ Titanium 1.7 resolves with `java.net.URI`. It gives the base for anything that c
 Resolving afterwards ourselves would miss `@base` in scoped contexts. Checking beforehand needs to know which strings are ids, which only expansion does.
 So every string is masked before expansion and unmasked after. Unmasking the quads would have been cheaper, but JSON literals are put in canonical order before that.
 A test compares 17 references with Turtle's reading. Reading the resolver also showed that `@alice` was dropped as a future keyword.
+
+## The same steps on both releases
+
+Single runs on three cores of a shared machine, with three nodes and 3 GB for the gateway; the backup used one TLS node.
+
+| Steps | 89dfa10 | Now |
+|---|---|---|
+| Cancel a backup's export behind a bare `proxy_pass` | "Saved", with 82,531 of 400,000 quads | Fails, and leaves no data |
+| Restore 14,000 predicates | "Given up" after 67 s | 11 s |
+| Count 20 million triples just after their load, beside a writer | 503 for the count and for every write | Right in 16 s; no write over 0.2 s |
+| `DROP ALL` of 249,000 graphs, twice | Writes waited 2.1 and 3.9 s | 0.15 and 0.09 s |
+| A flat JSON-LD file of 59 MB, then four at once | `OutOfMemoryError` at the first | All load, in 36 and 50 s |
+| Double-click Run on an update | Two commits | One |
+| The ledger's syncs fail for 8 s | No write succeeded in the next minute | The waiting write commits |
