@@ -382,7 +382,7 @@ No answer was inexact, stale or leaked from a hidden store, and no acknowledged 
 | 9205 | A flood on a replica that had just started gave 503s and 504s | A busy replica was called unreachable after 4 s | 243b79b; the flood of 9405 passed |
 | 9205, 9206, 9501, 9502 | 429s took over 3 s. In 9501 a scan was also broken off. | Not traced. | **Open** |
 | 9205, 9206, 9213, 9403, 9406, 9503 | Conditional updates got a 504 and not a 429, in 9406 on a warm cluster. In 9503 a load also ran out of time. | [Waits under overload](long-updates.md) | **Open** |
-| 9403 | One gateway used no copy for over 20 s, and one shape's median was twice the stores' baseline | The data outgrew `--copy-memory`. Builds did not fit, and the groups changed in five rounds running. | [Copies are replaced while they fit](placement.md#data-that-grows); the seed then passed |
+| 9403 | One gateway used no copy for over 20 s, and one shape's median was twice the stores' baseline | The data outgrew `--copy-memory`. Builds did not fit, and the groups changed in five rounds running. | [Copies are replaced while they fit](placement.md#data-that-grows); the seed passed once, and then failed again, since a copy that had stopped growing hid its group's size |
 | 9405 | One gateway used no copy 60 to 65 s into the run | Probably the checker: it counts the first calm minute from its own start, and the load began at about 45 s | Left as it is |
 | 9302, 9303 | After the power cut, errors named the store `literature`, as the manual says they may | The checker knows only the stores of `--stores` | Left as it is |
 

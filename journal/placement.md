@@ -148,6 +148,14 @@ It dropped a copy of everything on an estimate, 16 s before any group could exis
 Now a new scope builds at once, a copy serves until it has a successor or is really too large, and it is replaced at 96%. Each outgrowing in the last minutes leaves the next copies a tenth more room.
 The same seed and options then passed, in one run on three cores at 60 reads and 15 writes a second. Groups changed twice in six minutes. The three causes were not tried apart.
 
+**That pass was luck: with the new estimates of size the seed failed again.** The one group outgrew its limit, two builds did not fit, and no other group was published for two minutes.
+The first guess was that older builds outvoted the newest in the calibration; a test for that passed without its fix. The cause was on one gateway's disk: a copy of 97.6% of the limit, last written 90 s before the end.
+It had no room for a load, so it stopped following its stores, stopped growing, and served on for want of a successor. The planner trusted a served copy's size over any build's, so the group still "fitted".
+
+Now a gateway names a scope that it has outgrown: it ran out of room, and either the next build gave no copy, or builds have followed each other until it rests 4 s between them. The second case is a copy that fits, but has no room for the loads that keep coming;
+the same log had seven such builds in a row, and then rests of 32 and 64 s. One such report ends the group, and its pieces then count as at least the limit, so the packer cannot choose it again.
+Trusting the larger of a build and the served copy was not built: a gateway that later borrows keeps its old measure for ever, and would end groups that fit.
+
 A new copy is loaded only once queries have let go of the old one, so the two never pass the limit together. The price is that one very long query keeps that gateway without a copy.
 
 ## Not built

@@ -67,6 +67,9 @@ final class Base {
 
     /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
     void makeFor(Copy copy, long bytes);
+
+    /** Hears that the limit kept a copy from being built, or from following its stores. */
+    void ranOutFor(CopyScope scope);
   }
 
   Base(Copy copy, LedgerClient ledger, ReplicaClient replicas, Room room, Executor threads) {
@@ -172,13 +175,18 @@ final class Base {
         room.sizes().merged(extractBytes, bytesOf(merged));
       }
       if (copy.bytes() + bytesOf(merged) > room.limitBytes()) {
-        copy.end("it does not fit");
+        endAsTooLarge();
       }
       add(merged);
       answered.forEach(each -> copy.reached(each.store, each.position));
     } finally {
       Folders.delete(folder);
     }
+  }
+
+  private void endAsTooLarge() {
+    room.ranOutFor(copy.scope);
+    copy.end("it does not fit");
   }
 
   private Optional<Extracted> insist(int store, Path folder, AtomicLong total) {
@@ -216,7 +224,7 @@ final class Base {
                   store,
                   own.addAndGet(bytes) * shards.size() / offers.incrementAndGet());
           if (!room.sizes().mayFit(total.addAndGet(bytes), room.limitBytes())) {
-            copy.end("it does not fit");
+            endAsTooLarge();
           }
         };
     CompletableFuture<List<Path>> all = CompletableFuture.completedFuture(List.of());
@@ -274,8 +282,11 @@ final class Base {
 
   /** Whether adding a load that has already committed beats building the copy anew. */
   boolean isWorthFetching(List<ShardBatch> batches) {
-    return mayFollow(batches)
-        && LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
+    if (!mayFollow(batches)) {
+      room.ranOutFor(copy.scope);
+      return false;
+    }
+    return LoadFiles.bytes(batches) <= Math.max(ALWAYS_FETCHED_BYTES, copy.bytes() / 4);
   }
 
   static long bytesOf(List<Path> files) throws IOException {

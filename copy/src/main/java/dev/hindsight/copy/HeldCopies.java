@@ -29,6 +29,7 @@ final class HeldCopies implements CommitListener, Base.Room {
   private volatile @Nullable Kept current;
   private volatile @Nullable Kept next;
   private volatile long builds;
+  private volatile CopyScope outOfRoom = CopyScope.NOTHING;
   private @Nullable Catalog heard;
 
   HeldCopies(long limitBytes) {
@@ -85,6 +86,7 @@ final class HeldCopies implements CommitListener, Base.Room {
       current = kept;
       next = null;
       builds = builds + 1;
+      outOfRoom = CopyScope.NOTHING;
     }
     if (replaced != null) {
       retire(replaced);
@@ -128,6 +130,16 @@ final class HeldCopies implements CommitListener, Base.Room {
       copy.checkOpen();
       Fiber.sleepNanos(RELEASE_PAUSE_NANOS);
     }
+  }
+
+  @Override
+  public void ranOutFor(CopyScope scope) {
+    outOfRoom = scope;
+  }
+
+  /** The last scope that ran out of room, unless a copy has been built since. */
+  CopyScope outOfRoom() {
+    return outOfRoom;
   }
 
   private long drainingBytes() {

@@ -24,12 +24,14 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
    *
    * @param lagging the mask of the stores for which it is behind
    * @param building the scope of the copy that is being built, if one is
+   * @param outgrown a scope that it cannot keep a copy of within its limit, or nothing
    */
   public record Status(
       CopyScope scope,
       long bytes,
       long lagging,
       @Nullable CopyScope building,
+      CopyScope outgrown,
       String reason,
       long builds) {}
 
@@ -92,6 +94,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
         serving == null ? 0 : serving.copy().bytes(),
         serving == null ? 0 : serving.copy().lagging(),
         building == null ? null : building.copy().scope,
+        upkeep.outgrown(),
         upkeep.reason(),
         held.builds());
   }

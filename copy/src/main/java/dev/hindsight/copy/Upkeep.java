@@ -43,6 +43,9 @@ final class Upkeep implements AutoCloseable {
 
   private static final long MOST_REST_SECONDS = 64;
 
+  /** When the next rest is this long, building anew has not helped several times in a row. */
+  private static final long FUTILE_REST_SECONDS = 8;
+
   /** One of the ways in which a copy gets its base. */
   private interface Founding {
     void lay() throws IOException;
@@ -65,6 +68,9 @@ final class Upkeep implements AutoCloseable {
   private volatile boolean asked;
   private volatile boolean wanted;
   private volatile boolean lastBuildFailed;
+
+  /** Whether the last build gave no copy, or the next is put off for long. */
+  private volatile boolean stalled;
 
   // The timer's own.
   private long askedNanos = System.nanoTime() - WANTED_NANOS;
@@ -112,6 +118,11 @@ final class Upkeep implements AutoCloseable {
   /** Why the copy is what it is, for an operator. */
   String reason() {
     return reason;
+  }
+
+  /** A scope that it cannot keep a copy of within its limit, or nothing. */
+  CopyScope outgrown() {
+    return wanted && stalled ? held.outOfRoom() : CopyScope.NOTHING;
   }
 
   /** Whether a copy of a scope is being built, and the last build did not fail. */
@@ -199,6 +210,7 @@ final class Upkeep implements AutoCloseable {
       return;
     }
     if (serving.copy().bytes() > settings.limitBytes()) {
+      held.ranOutFor(serving.copy().scope);
       serving.copy().end("it has outgrown its memory");
     }
     if (serving.copy().hasEnded()) {
@@ -241,6 +253,9 @@ final class Upkeep implements AutoCloseable {
       tried = share.scope();
       restSeconds = 0;
     } else if (System.nanoTime() - restUntilNanos < 0) {
+      if (restSeconds >= FUTILE_REST_SECONDS) {
+        stalled = true;
+      }
       return;
     }
     restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
@@ -280,12 +295,14 @@ final class Upkeep implements AutoCloseable {
           "No serving copy was built: {}",
           kept.copy().hasEnded() ? kept.copy().wear() : failure.toString());
       lastBuildFailed = !kept.copy().hasEnded();
+      stalled = true;
       lending.end();
       held.retire(kept);
       return;
     }
     lending.end();
     lastBuildFailed = false;
+    stalled = false;
     held.promote(kept);
     LOG.info(
         "A serving copy of {} MiB was built in {} ms: {}",

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -238,6 +239,29 @@ class ServingCopiesTest {
       holder.askUntil(() -> reviews.get() > retired);
       assertEquals(1, holder.copies.status().builds());
     }
+    assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  @Test
+  void aCopyWithNoRoomForALoadSaysThatItsScopeIsOutgrownUntilItHasAnother() {
+    CopyScope wide = CopyScope.whole(A | B);
+    AtomicReference<CopyScope> scope = new AtomicReference<>(wide);
+    CopySettings tight = new CopySettings(128 << 10, Set.of());
+    CopyCluster.Holder holder = cluster.holder("holder", tight, scope::get);
+    write(holder, List.of(), List.of(), draw(50));
+    holder.askUntil(() -> holder.copies.status().bytes() > 0);
+    assertEquals(CopyScope.NOTHING, holder.copies.status().outgrown());
+
+    Stream<Quad> load =
+        Stream.generate(() -> Term.iri("urn:" + new UUID(random.nextLong(), random.nextLong())))
+            .map(node -> new Quad(node, PREDICATES.getLast(), node, GRAPHS.getFirst()));
+    write(holder, List.of(), List.of(), load.limit(LOADED).toList());
+    holder.askUntil(() -> holder.copies.status().outgrown().equals(wide));
+    assertEquals(wide, holder.copies.status().scope(), "the old copy serves what it can");
+
+    scope.set(new CopyScope(0, Map.of(P, A | B)));
+    holder.askUntil(() -> holder.copies.status().scope().equals(scope.get()));
+    assertEquals(CopyScope.NOTHING, holder.copies.status().outgrown());
     assertExact(holder.awaitCovered(P, A | B));
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
  * @param allFits whether everything fits, as far as it knows
  * @param held the {@linkplain #print print} of the scope in service
  * @param bytes what that takes
+ * @param outgrown the print of a scope that it cannot keep a copy of within its limit
  * @param measured the print of the scope that it last built from extracts
  * @param measures what that build measured, by store
  * @param conclusive whether that tells the size of the copy
@@ -26,6 +27,7 @@ public record CopyReport(
     long held,
     long bytes,
     boolean building,
+    long outgrown,
     long measured,
     List<Sizes.Measure> measures,
     boolean conclusive,
@@ -50,6 +52,7 @@ public record CopyReport(
         .fixed(held)
         .number(bytes)
         .bool(building)
+        .fixed(outgrown)
         .fixed(measured)
         .list(measures, (_, each) -> out.real(each.estimated()).real(each.real()))
         .bool(conclusive)
@@ -65,6 +68,7 @@ public record CopyReport(
         in.fixed(),
         in.number(),
         in.bool(),
+        in.fixed(),
         in.fixed(),
         in.list(_ -> new Sizes.Measure(in.real(), in.real())),
         in.bool(),

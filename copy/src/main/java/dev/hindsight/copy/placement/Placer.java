@@ -125,11 +125,7 @@ final class Placer {
             .mapToLong(gateway -> report(gateway).limitBytes())
             .min()
             .orElseThrow();
-    Map<CopyScope, Long> held = new LinkedHashMap<>();
-    for (Group group : present.all()) {
-      headroom.bytes(group.scope()).ifPresent(bytes -> held.put(group.scope(), bytes));
-    }
-    Pieces pieces = calibration.pieces(catalog, copiedStores, held);
+    Pieces pieces = calibration.pieces(catalog, copiedStores, realBytes(present, catalog, limit));
     Seating seating = new Seating(cramped, zones);
     List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
     List<CopyScope> sound =
@@ -212,7 +208,33 @@ final class Placer {
     return requireNonNull(reports.get(gateway));
   }
 
+  /** A copy with no room to follow its stores stops growing, so its own size hides this. */
+  private boolean isReportedOutgrown(CopyScope scope) {
+    long print = CopyReport.print(scope);
+    return reports.keySet().stream()
+        .anyMatch(gateway -> !silences.containsKey(gateway) && report(gateway).outgrown() == print);
+  }
+
+  /** What the gateways have found that the groups take. */
+  private Map<CopyScope, Long> realBytes(Groups present, Catalog catalog, long limit) {
+    List<CopyScope> outgrown =
+        present.wanted().stream().map(Group::scope).filter(this::isReportedOutgrown).toList();
+    Map<CopyScope, Long> real = new LinkedHashMap<>();
+    // A former group that is still served has probably stopped growing for the same reason.
+    for (Group group : outgrown.isEmpty() ? present.all() : present.wanted()) {
+      headroom.bytes(group.scope()).ifPresent(bytes -> real.put(group.scope(), bytes));
+    }
+    for (CopyScope scope : outgrown) {
+      long built = calibration.wasMeasured(scope) ? calibration.bytes(scope, catalog) : 0;
+      real.put(scope, Math.max(limit, built));
+    }
+    return real;
+  }
+
   private boolean fits(CopyScope scope, Pieces pieces, Catalog catalog, long limit) {
+    if (isReportedOutgrown(scope)) {
+      return false;
+    }
     if (headroom.bytes(scope).isPresent()) {
       return !headroom.isOutgrown(scope, limit);
     }

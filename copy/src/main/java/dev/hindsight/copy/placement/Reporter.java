@@ -114,6 +114,7 @@ public final class Reporter {
         CopyReport.print(status.scope()),
         status.bytes(),
         status.building() != null,
+        CopyReport.print(status.outgrown()),
         CopyReport.print(sizes.measuredScope()),
         sizes.measures(),
         sizes.isConclusive(),

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,7 @@ class PlacerTest {
           PREDICATES);
   private long limit = 11 * bytes(scope(0));
   private Function<CopyScope, Sizes.Measure> measure = _ -> Sizes.Measure.NONE;
+  private Predicate<CopyScope> outgrown = _ -> false;
   private Placer placer = new Placer(ZONES);
   private Groups groups = Groups.NONE;
 
@@ -108,6 +110,7 @@ class PlacerTest {
                 held.getOrDefault(gateway, 0L),
                 heldBytes.getOrDefault(gateway, 0L),
                 false,
+                CopyReport.print(outgrown.test(built) ? built : CopyScope.NOTHING),
                 CopyReport.print(built),
                 List.of(measure.apply(built)),
                 true,
@@ -307,6 +310,43 @@ class PlacerTest {
       growth += 0.025;
     }
     assertTrue(changes <= 4, changes + " changes");
+  }
+
+  /** One gateway goes on serving a copy of its group that has stopped following its stores. */
+  private CopyScope strandOneCopy() {
+    catalog = loaded(catalog, PREDICATES, 4 * PREDICATES);
+    limit *= 4;
+    rounds(2, 1);
+    CopyScope first = groups.of("g0").scope();
+    held.put("g0", CopyReport.print(first));
+    heldBytes.put("g0", bytes(first));
+    rounds(2, 1);
+    assertEquals(first, groups.of("g0").scope());
+    return first;
+  }
+
+  @Test
+  void aCopyThatStoppedGrowingDoesNotHideThatItsGroupNoLongerFits() {
+    strandOneCopy();
+    outgrown = scope -> measure.apply(scope).real() > limit;
+    for (int step = 1; step <= 12; step++) {
+      double stretch = Math.pow(1.1, step);
+      measure = scope -> new Sizes.Measure(bytes(scope), stretch * bytes(scope));
+      rounds(2, 1);
+      assertTrue(scopes().values().stream().noneMatch(outgrown), "step " + step);
+    }
+  }
+
+  @Test
+  void aGroupWithNoRoomForItsLoadsGetsSmallerOnce() {
+    CopyScope first = strandOneCopy();
+    outgrown = first::equals;
+    rounds(1, 1);
+    CopyScope second = groups.of("g0").scope();
+    assertTrue(bytes(second) <= Headroom.FILLED * bytes(first));
+
+    rounds(3, 1);
+    assertEquals(second, groups.of("g0").scope());
   }
 
   @Test
