@@ -5,8 +5,11 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.News;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -18,6 +21,10 @@ final class RelayedRounds {
 
   private static final long CALL_TIMEOUT_MILLIS = 4_000;
 
+  /** A connection, on which replies come in the order that they were sent. */
+  private record Line(String relay, ScheduledExecutorService loop) {}
+
+  private final Map<Line, Integer> requestsOut = new ConcurrentHashMap<>();
   private final Relays relays;
   private final CatalogCopy copy;
   private final long readerId;
@@ -47,10 +54,14 @@ final class RelayedRounds {
   }
 
   private CompletableFuture<ReadRound.Result> ask(String relay) {
-    byte[] request = LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).toBytes();
+    Line line = new Line(relay, LoopTimers.current());
+    boolean overlaps = requestsOut.merge(line, 1, Integer::sum) > 1;
+    byte[] request =
+        LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).bool(overlaps).toBytes();
     long confirmedBefore = confirmed.get();
     return relays
         .call(relay, request, CALL_TIMEOUT_MILLIS)
+        .whenComplete((_, _) -> requestsOut.merge(line, -1, Integer::sum))
         .thenApply(reply -> answered(relay, confirmedBefore, new Decoder(reply)));
   }
 

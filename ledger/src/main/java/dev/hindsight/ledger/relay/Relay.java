@@ -29,6 +29,11 @@ import java.util.function.Function;
  * after it arrived. It also answers look-ups, and passes commands on.
  */
 public final class Relay {
+  private static final int MOST_READERS_KNOWN = 10_000;
+
+  /** The version up to which each reader was last sent the news. */
+  private final Map<Long, Long> sentThrough = new ConcurrentHashMap<>();
+
   private final CatalogCopy copy = new CatalogCopy();
   private final RecentLinks links = new RecentLinks();
   private final Pacer pacer = Pacer.ofRelay();
@@ -58,7 +63,7 @@ public final class Relay {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
-      case READ -> read(in.fixed(), in.signed());
+      case READ -> read(in.fixed(), in.signed(), in.bool());
       case COMMITS ->
           commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
       case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
@@ -67,13 +72,24 @@ public final class Relay {
     };
   }
 
-  /** Gives a pace, the news up to a snapshot, and its whole catalog if the news has a gap. */
-  private CompletableFuture<byte[]> read(long reader, long readerVersion) {
+  /**
+   * Gives a pace, the news up to a snapshot, and its whole catalog if the news has a gap.
+   *
+   * @param overlaps whether the reader awaits an earlier reply, whose news is then not sent twice.
+   *     If that reply is lost, the reader sees the gap and asks again.
+   */
+  private CompletableFuture<byte[]> read(long reader, long itsVersion, boolean overlaps) {
+    if (sentThrough.size() > MOST_READERS_KNOWN) {
+      sentThrough.clear();
+    }
     long paceNanos = pacer.paceNanos(reader);
     return snapshots
         .take()
         .thenCompose(
             catalog -> {
+              Long sent = sentThrough.put(reader, catalog.version());
+              long readerVersion =
+                  overlaps && sent != null ? Math.max(itsVersion, sent) : itsVersion;
               News news = copy.after(readerVersion).through(catalog.version());
               Encoder reply = news.encode(new Encoder().number(paceNanos));
               if (news.base() <= readerVersion) {

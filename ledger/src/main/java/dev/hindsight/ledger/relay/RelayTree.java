@@ -15,6 +15,9 @@ public record RelayTree(List<String> all) {
   private static final int READERS_EACH = 16;
   private static final int LEAST_UPPER = 3;
 
+  /** A relay reads more often than a gateway, and sends the commands of all its own readers. */
+  private static final int RELAYS_EACH = 8;
+
   /** How many relays a cluster of so many gateways should have. */
   public static int sizeFor(int gateways) {
     int lower = gateways < 2 * READERS_EACH ? 0 : Math.max(LEAST_UPPER, gateways / READERS_EACH);
@@ -22,7 +25,7 @@ public record RelayTree(List<String> all) {
   }
 
   private static int upperFor(int relays) {
-    return Math.max(LEAST_UPPER, relays / READERS_EACH);
+    return Math.clamp(relays / RELAYS_EACH, LEAST_UPPER, MOST_IN_ONE_TIER);
   }
 
   /** Those that talk to the members. */

@@ -158,6 +158,11 @@ final class RelayTest {
       assertEquals(
           List.of(first, first + 3, first + 3), List.of(news.base(), news.end(), news.known()));
       assertEquals(first + 1, news.through(first + 1).end());
+
+      ledger.write(2);
+      News further = news(relays, first, true);
+      assertEquals(List.of(first + 3, first + 5), List.of(further.base(), further.end()));
+      assertEquals(first, news(relays, first).base(), "a reader that lost a reply gets it again");
     }
   }
 
@@ -186,7 +191,12 @@ final class RelayTest {
   }
 
   private static News news(Relays relays, long readerVersion) {
-    byte[] request = LedgerRequest.READ.begin().fixed(1).signed(readerVersion).toBytes();
+    return news(relays, readerVersion, false);
+  }
+
+  private static News news(Relays relays, long readerVersion, boolean overlaps) {
+    byte[] request =
+        LedgerRequest.READ.begin().fixed(1).signed(readerVersion).bool(overlaps).toBytes();
     Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     reply.number();
     return News.decode(reply);
