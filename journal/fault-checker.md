@@ -424,6 +424,62 @@ The last failed by two scans and one update of 344 entries, all of which began i
 | Got no plan learned for `misleading` | Also asks about forks whose hubs are too short for a run to notice. A plan was learned in the one run so far (seed 9009, three nodes), and P4 held. A guard that always renews was not planted. |
 | Counted its own cold start as the gateways' time | Warms its client first |
 
+## The check after unstaged writes
+
+It was made by a reader who had written none of the code or the checker, and who changed neither. All runs had four clients and `-Xmx` of 1,200 MB for gateways, and those on three cores `--reads 60 --writes 15`.
+Up to five ran at once on 32 cores, so many requests were refused. Minutes are `--duration`. The settings are those above, and:
+
+| Name | Options |
+|---|---|
+| UNSTAGED | `--nodes 3 --gateways 3 --reads 60 --writes 120 --faults lost-ledger,rolled-back-ledger,crash-and-lost-ledger,late-commit,delay,partition,one-way,kill,empty-disk,rollback,split-shard,replace` |
+| RELAYS | `--nodes 4 --gateways 3 --relays 3 --reads 100 --writes 80 --faults rolled-back-ledger,lost-ledger,store-down,ledger-down,pause,split,loss,delay,gateway,late-commit,move-copy,store-life` |
+| SAMPLES | `--nodes 0 --shards 1 --replicas 1` |
+
+Warming the checker's client changes its timing, so the seeds that had failed ran under the **old checker**, that of 3cd6e8a. The two runs of 9403 were both planned beforehand; the failure stands.
+
+| Seed | Commit | Setting | Minutes | Cores | Load | Answers | Acknowledged writes | Result |
+|---|---|---|---|---|---|---|---|---|
+| 9601 | e8c4c82a | UNSTAGED | 5 | 4 | 39 to 85 | 34,495 | 24,563 | Passed |
+| 9602 | 95141e4c | RELAYS | 5 | 4 | 34 to 56 | 61,102 | 17,733 | Passed |
+| 9603 | 95141e4c | SAMPLES, `--reads 100 --writes 20 --faults samples-delayed,samples-lost,samples-cut,misleading` | 4 | 4 | 11 to 35 | 75,507 | 5,973 | **1 Plans** |
+| 9701 | 305aec47 | Defaults | 5 | 5 | 57 to 102 | 134,755 | 11,753 | Passed |
+| 9702 | 305aec47 | COPIES | 5 | 5 | 10 to 104 | 151,773 | 14,105 | Passed |
+| 9703 | 305aec47 | GROUPS | 5 | 5 | 10 to 104 | 190,315 | 16,973 | Passed |
+| 9704 | 305aec47 | LEDGER | 5 | 5 | 10 to 104 | 91,898 | 8,282 | Passed |
+| 9705 | 305aec47 | SINGLE | 5 | 6 | 46 to 100 | 224,219 | 18,264 | **4 Copies** |
+| 9706 | 305aec47 | DISKS | 5 | 6 | 10 to 104 | 128,759 | 13,020 | Passed |
+| 9707 | 305aec47 | UNSTAGED | 5 | 5 | 30 to 83 | 52,168 | 39,352 | Passed |
+| 9708 | 305aec47 | RELAYS | 5 | 5 | 45 to 84 | 70,333 | 20,517 | Passed |
+| 9709 | 305aec47 | SAMPLES, `--faults samples-lost,samples-cut` | 4 | 6 | 52 to 83 | 157,156 | 13,104 | Passed |
+| 9403 | 305aec47 | GROUPS | 5 | 3 | 10 to 104 | 58,153 | 6,556 | **1 Available** |
+| 9403 | 305aec47 | GROUPS, old checker | 5 | 3 | 29 to 84 | 57,648 | 6,380 | Passed |
+| 9205 | 305aec47 | SINGLE, old checker | 6 | 3 | 47 to 102 | 63,313 | 6,042 | Passed |
+| 9406 | 305aec47 | DISKS, old checker | 5 | 3 | 46 to 100 | 47,119 | 5,525 | Passed |
+| 9501 | 305aec47 | Defaults, old checker | 4 | 4 | 47 to 84 | 152,759 | 13,820 | Passed |
+| 9502 | 305aec47 | COPIES, old checker | 5 | 3 | 49 to 99 | 45,385 | 4,959 | Passed |
+| 9711 | fd2ad6b1 | RELAYS | 3 | 5 | 30 to 49 | 29,686 | 8,677 | Passed |
+| 9712 | fd2ad6b1 | `--nodes 4 --gateways 3 --relays 3 --writes 80 --faults lost-ledger,rolled-back-ledger,miss-feed,one-way,delay,loss,kill` | 4 | 6 | 19 to 49 | 80,670 | 14,110 | Passed |
+
+Of 1,907,213 answers none was inexact, stale or leaked. Of 269,708 acknowledged writes none was lost or applied twice, through 13 rebuilds of the ledger. No refusal was slow.
+fd2ad6b1 differs from 305aec47 only in relays. Seeds 9601 to 9603, 9709, 9711 and 9712 had a `--settle` of 20 s or less.
+
+| Open | Seen | Our reading |
+|---|---|---|
+| 9403, P5 | A scan with `copies=off`, sent 0.1 s into the load, was broken off at its deadline | Four cold nodes and the checker shared three cores, and nothing had yet shown the gateway that it was slow. |
+| 9705, I15 | No gateway used a copy during the 100 s that all planners were down | They were killed in the load's first seconds, before any placement, and the data did not fit. Only planners make groups. |
+| 9603, P4 | In one of 921 comparisons, a shape's median over 15 s was 2.3 ms, against 1.8 with `cache=off&planner=baseline` | Both ran the baseline plan. Over the run a miss in the result cache took 3.2 ms against 3.0, and the rest is probably chance. Not traced further, or repeated. |
+
+Seed 9403 had failed Copies for its author on a92ed168, which 305aec47 mended. That did not recur in our two runs, or in one by the mender.
+The narrow forks do mislead: in 9603 the learned plan took three to four times as long as the baseline, and the medians were level after about 15 s. But in 9603 and 9709 the second episode got no plan learned.
+
+The three planted bugs were caught on 305aec47, with 26, 3,038 and 133 wrong answers (seeds 9621 to 9623). On aa202607 the first and third were, with 140 and 129; the second patch no longer compiled, so that run had no bug, and passed.
+On aa202607 a copy left from a wiped cluster was not used.
+
+No limit in the checker has been loosened since 3cd6e8a, and the first calm minute rightly counts from the load's start. Of three losses in other tests, two were made good. No test now shows that the write gate spares a request that is over a second old.
+
+Not checked: real machines and TLS, clock jumps, a second tier of relays, graph prefixes under faults, and which writes were unstaged or who delivered them. These clusters are small enough for the leader to deliver, so gateways did only when it failed to.
+Nor were zones, the rate of falling back on the stores, or rights to write. The manual promises a 429 within a second, and the checker allows three. That a pause moves no copy was compared only five times.
+
 ## Failures with relays
 
 One run of `LedgerLoad` with seven relays [had 1,566 failures](scale.md#relays), at a load average of 126, and kept no causes.
