@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
+| [A thousand machines](thousand.md) | A relay sends each change once, and the upper tier has a relay for every eight. It also records the runs with 47 cores and with six billion edges. |
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual; the driver gets a loop for 5 cores. |
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |

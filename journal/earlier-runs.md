@@ -231,3 +231,26 @@ under two random plans. `-DfirstWorld=N` sets the first seed, and 10,000 worlds 
 1. Every answer must equal that of a plain nested-loop evaluator. It shares the translation and the functions with the engine, so it judges plans and operators.
 2. On worlds of only IRIs and integers, RDF4J is asked too, which judges the translation and the functions.
 3. Where RDF4J differs, Jena is asked. The test fails if both differ in more than one case in a thousand.
+
+## Before the tail was traced
+
+Runs of 15 to 20 s with seed 7, on builds up to 3cd6e8a. On one machine that commit's predecessors peaked at 36,000 to 40,300, at 0.6 ms of CPU a query.
+
+| | 16 machines of one core | 48 of one core | 240 of one core | 30 of eight cores |
+|---|---|---|---|---|
+| Edges | 20 million | 300 million | 300 million | 300 million |
+| Gateways | 13 | 41 | 198 | 25 |
+| A gateway's copy | all, 0.25 GB | about 1.4 GB | about 2 GB | all, 4 GB |
+| Queries on the gateway's own copy, and forwarded | 100%, 0 | 24%, 73% | 53%, 46% | 100%, 0 |
+| Minutes from the load until 90% needed no store | 2 | 7 | 19 | 16 |
+| **Peak, queries a second** | **7,000** | **11,400** | **46,000** | **80,000** |
+| Peak with `copies=off` | 2,500 | 3,900 | | |
+| Goodput | 2,500; 3,000 in one run of three | none | none | none |
+| Rate: p50, p99 | 2,000: 6, 25 | 2,000: 16, 47 to 65 | 6,000: 17, 54 | 15,000: 10, 48 |
+| | 4,000: 7, 52 to 262 | 4,000: 21, 75 to 84 | 15,000: 19, 78 | 30,000: 12, 56 |
+| | 6,000: 10, 228 | 6,000: 31, 174 | 30,000: 29, 297 | 60,000: 22, 91 |
+| Target for goodput | 10,000 | 15,000 | 60,000 | |
+
+- **Faults on 240 machines, at 15,000 queries a second.** In 260 s, the ledger's leader was paused, 12 machines were killed and started again, and a zone was cut off for 25 s.
+  0.07% of queries failed, the p99 over the run was 114 to 181 ms by driver, and the audit found no write lost.
+- **A restart of all 48.** They were ready after 119 s, with their copies from disk, and then answered 3,000 queries a second with no refusal.

@@ -68,7 +68,7 @@ The merge policy rewrites a segment for an eighth of its size, which suits reade
 
 ## The last runs
 
-[The manual's figures](../docs/figures.md#several-machines) are of db23975 on 16 machines, about the same on 240, 2e2b4cf on 48, and e8689f3 on 30 of eight cores.
+[The figures of that day](earlier-runs.md#before-the-tail-was-traced) are of db23975 on 16 machines, about the same on 240, 2e2b4cf on 48, and e8689f3 on 30 of eight cores.
 More than 256 machines shared the tunnel then, which delays a packet to a peer that has been silent for half a minute.
 
 - With `copies=off`, the default layout peaks at 2,500 on 16 machines, and 89dfa10's cells at 3,300. On 48 it is 3,900, where cells had 6,000. A cluster that will not use copies should still ask for cells.
