@@ -23,7 +23,7 @@ On 30 machines of eight cores, each with 24 GB of free disk.
 | 66 shards on 25 machines, most stores with two | 5.06 billion in 10.5 minutes, where [the last attempt](layouts.md#six-billion-edges-on-30-machines-of-eight-cores) had taken 19. Then three disks were full, and a load was refused as not applied. |
 | 100 shards in proportion to the stores' sizes, `--gateways 30`, `--copy-memory 1g` | 6.42 billion in 14 minutes 55 s, with no node killed. Three of four drivers were done by 12.3 minutes. |
 
-Placement counts shards and not bytes, so shards must be of like size. The folders then held 420 GB, 10 to 17.6 each, and a copy that covers these shapes would not fit on what was left.
+Placement counts shards and not bytes, so shards must be of like size. The folders then held 407 GiB, 10 to 17 each, and a copy that covers these shapes would not fit on what was left.
 From the stores, a minute after the load: a peak of about 6,000 a second, and at 2,000 a p50 of 40 ms and a p99 of 320 to 390. A query made 33 requests in 13 packets.
 
 ## 976 machines
