@@ -89,7 +89,7 @@ run_hindsight() {
         collector="-XX:+UseG1GC -XX:MaxGCPauseMillis=10 -XX:MaxTenuringThreshold=1"
         collector+=" -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=40"
         collector+=" -XX:G1HeapRegionSize=8m -XX:-ClassUnloadingWithConcurrentMark"
-        tuning=${tuning/Percentage=50/Percentage=30} # Its serving copy lies outside the heap.
+        tuning=${tuning/Percentage=50/Percentage=25} # Its serving copy lies outside the heap.
         if [[ $OSTYPE == linux* ]]; then tuning+=" -XX:+UseTransparentHugePages $(touched_heap)"; fi
       fi
       ;;

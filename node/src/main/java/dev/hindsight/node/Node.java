@@ -60,7 +60,7 @@ public final class Node {
   /** A replica's data lies outside its heap, and needs the room that garbage would take. */
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
 
-  /** Of a machine, for its serving copies. The heap takes up to 30%, and the JVM about 10% more. */
+  /** Of a machine, for its serving copies. The heap takes up to 25%, and the JVM about 10% more. */
   private static final double COPY_SHARE = 0.45;
 
   /** The same beside a replica, whose segments take half as much as the heap, and more to merge. */
