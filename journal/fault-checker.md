@@ -496,3 +496,9 @@ snapshot failed or was stale. So the first run was probably short of CPU too.
 - Seven clusters at once were expected to fit in 125 GB, going by resident sizes. ZGC commits about twice that. The
   machine ran out, and eight runs ended with no verdict. The six new seeds among them were run again. It happened twice more: each ZGC
   process commits a 64th of the machine's memory as it starts, and a run grows to 20 GB. Runs that share a machine need `-Xmx`.
+
+## Real machines, on fd2ad6b1
+
+Seed 9801, MACHINES, four minutes, with `bench run --rate 2000` beside it. The author of the snapshot rounds ran it, so it is not independent.
+Each member was paused for 8 s, a gateway was killed, a zone was cut off for 20 s, and then all 16 were killed and started. Every promise that `--url` judges was kept, over 66,357 answers and 6,544 answered writes.
+Time is not among those. While the zone was cut off, the driver's p99 was 1 to 2.5 s. After the restart, with no pause in the traffic, most queries failed for 70 s.

@@ -70,3 +70,11 @@ Of 2,900 packets a second, 1,100 are requests and answers, about 850 the clients
 
 And clients stay with their gateway, so the worst machine sets the p99. One of thirteen, whose host took 15% of it and ran it 2.5 times slower than the best, was alone the reason that 3,000 a second missed 40 ms.
 Passing its queries to others would save it the run and the rounds but cost it as many packets; by arithmetic that is a fifth of its load, so it was not built. A balancer that prefers the least busy gateway is the cure.
+
+## Afterwards
+
+On fd2ad6b1 and other machines (seed 13), 16 held 4,500 a second with a p99 of 24 to 30 ms and peaked at 11,000 to 11,800, where they had held 2,500 and peaked at 7,000. That includes cheaper reads and writes.
+48 peaked at 14,400, and had a p99 of 37 to 50 ms at 3,000.
+
+A heap that is kept has a price. It grew to its limit of 1,200 MB on a gateway that also held replicas, and the kernel killed that one of 40 at the end of its first build; five others had under 250 MB to spare.
+The limit is now 25% of the memory and not 30%. That was not tried again.
