@@ -502,3 +502,10 @@ snapshot failed or was stale. So the first run was probably short of CPU too.
 Seed 9801, MACHINES, four minutes, with `bench run --rate 2000` beside it. The author of the snapshot rounds ran it, so it is not independent.
 Each member was paused for 8 s, a gateway was killed, a zone was cut off for 20 s, and then all 16 were killed and started. Every promise that `--url` judges was kept, over 66,357 answers and 6,544 answered writes.
 Time is not among those. While the zone was cut off, the driver's p99 was 1 to 2.5 s. After the restart, with no pause in the traffic, most queries failed for 70 s.
+
+## Rebuilds, on fd2ad6b1
+
+`--nodes 8 --faults crash-and-lost-ledger`, run by the same author. Seeds 9901, 9903 and 9904 made six rebuilds each, and 9905 and 9906 two. None of 30,687 acknowledged writes was lost. A time limit of mine ended 9902 before its verdict.
+
+**9906 broke P1's check, and is open.** Two answers at version 349, both from a copy and 40 ms before every process was killed, had balances that the checker could not explain.
+They probably saw a transfer that had committed, was never acknowledged, and was then dropped by the rebuild. That is a known gap of rebuilds, and unstaged writes may have widened it. It was not traced.
