@@ -33,7 +33,7 @@ class BalancersTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private final List<Clients> groups = new ArrayList<>();
-  private final List<Process> balancers = new ArrayList<>();
+  private final List<Balancer> balancers = new ArrayList<>();
   private final AtomicLong names = new AtomicLong();
   private volatile boolean stopped;
 
@@ -55,7 +55,7 @@ class BalancersTest {
   void stop() {
     stopped = true;
     groups.forEach(group -> group.client.close());
-    balancers.forEach(Process::destroyForcibly);
+    balancers.forEach(Balancer::close);
   }
 
   /** Writes a triple and reads it back, with no retry. */
@@ -105,37 +105,22 @@ class BalancersTest {
     }
   }
 
-  private Process startBalancer(String program, int port, ClusterConfig config, Secrets secrets)
+  private Balancer startBalancer(String program, int port, ClusterConfig config, Secrets secrets)
       throws IOException {
     Secrets named = secrets.issuedTo(config.namesWith(Role.GATEWAY).getFirst());
     Path both =
         Files.writeString(
             folder.resolve(program + ".pem"),
             Files.readString(named.certificate()) + Files.readString(named.key()));
-    boolean nginx = program.equals("nginx");
-    String text =
-        Files.readString(Path.of("../packaging/balancers", nginx ? "nginx.conf" : "haproxy.cfg"))
-            .replaceAll("/etc/\\w+/sparql.example.(pem|key)", both.toString())
-            .replaceAll("/etc/\\w+/authority.pem", secrets.authority().toString())
-            .replaceFirst("(listen |bind ):?443", "$1" + "127.0.0.1:" + port)
-            .replace("/run/haproxy", folder.toString())
-            .replace("db1:7070", config.gateways().getFirst().getAuthority())
-            .replace("db2:7070", config.gateways().getLast().getAuthority());
-    String file =
-        Files.writeString(
-                folder.resolve(program + ".conf"),
-                nginx
-                    ? "daemon off; master_process off; pid pid; events {} http { access_log off; %s }"
-                        .formatted(text)
-                    : text)
-            .toString();
-    return new ProcessBuilder(
-            nginx
-                ? List.of("nginx", "-p", folder.toString(), "-e", "stderr", "-c", file)
-                : List.of("haproxy", "-f", file))
-        .redirectErrorStream(true)
-        .redirectOutput(folder.resolve(program + ".log").toFile())
-        .start();
+    return new Balancer(
+        program,
+        folder,
+        port,
+        text ->
+            text.replaceAll("/etc/\\w+/sparql.example.(pem|key)", both.toString())
+                .replaceAll("/etc/\\w+/authority.pem", secrets.authority().toString())
+                .replace("db1:7070", config.gateways().getFirst().getAuthority())
+                .replace("db2:7070", config.gateways().getLast().getAuthority()));
   }
 
   /** Restarts every node, and does a service manager's part. */

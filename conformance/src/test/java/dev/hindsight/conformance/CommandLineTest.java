@@ -122,6 +122,8 @@ class CommandLineTest {
     failsWith("names 'b'", "cluster", "up", "--dir", folder, "--stores", "a", "--no-copy", "b");
     failsWith(
         "names 'typo'", "cluster", "up", "--dir", cluster.local().folder(), "--no-copy", "typo");
+    failsWith(
+        "names 'Drugs'", "cluster", "set", "--dir", cluster.local().folder(), "--no-copy", "Drugs");
     failsWith("nothing at /copies/9", "copies", url, "9");
     failsWith("Unknown option", "cluster", "up", "--dir", folder, "--shard", "2");
   }

@@ -18,6 +18,14 @@ public record CopySettings(long limitBytes, Set<String> uncopied) {
     return limitBytes > 0 && !uncopied.contains(store.name());
   }
 
+  /** The mask of the stores whose data no gateway may keep. */
+  public long uncopiedStores(Layout layout) {
+    return layout.stores().stream()
+        .filter(store -> uncopied.contains(store.name()))
+        .mapToLong(Store::mask)
+        .sum();
+  }
+
   /** The mask of the stores that may be copied. It has later ones too, if none can be excepted. */
   public long copiedStores(Layout layout) {
     List<Store> excepted = layout.stores().stream().filter(store -> !mayCopy(store)).toList();

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.copy.ServingCopies;
@@ -8,6 +10,7 @@ import dev.hindsight.copy.placement.Membership;
 import dev.hindsight.copy.placement.Reporter;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
@@ -61,10 +64,11 @@ public final class Gateway implements AutoCloseable {
 
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(60);
   private static final long CERTIFICATE_CHECK_SECONDS = 1;
+  private static final long KEY_CHECK_SECONDS = 2;
 
   private final ScheduledExecutorService chores =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("gateway-chores").daemon().factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("gateway-chores").daemon().factory());
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("gateway-worker-", 0).daemon().factory());
@@ -99,8 +103,7 @@ public final class Gateway implements AutoCloseable {
     InetSocketAddress address = checkedAddress(settings);
     certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
     Policies policies = new Policies(ledger, settings.policy(), settings.rootTokenHash() == null);
-    Fetcher fetcher =
-        new Fetcher(new AllowedAddresses(() -> policies.latest().policy().allowedAddresses()));
+    Fetcher fetcher = new Fetcher(new AllowedAddresses(policies::allowedAddresses));
     QueryEngine engine =
         new QueryEngine(
             network,
@@ -122,8 +125,15 @@ public final class Gateway implements AutoCloseable {
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
-    ResultCache results = new ResultCache(learner);
+    ResultCache results = new ResultCache(learner, settings.copies()::uncopiedStores);
     keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
+    Callers callers =
+        new Callers(
+            ledger,
+            settings.rootTokenHash(),
+            policies,
+            requireNonNull(settings.auditFile().getParent()));
+    AccessNews news = new AccessNews(network, ledger, callers::heard, workers);
     Backend backend =
         new Backend(
             ledger,
@@ -132,7 +142,7 @@ public final class Gateway implements AutoCloseable {
             served,
             learner::predictedMicros,
             writer,
-            new Callers(ledger, settings.rootTokenHash(), policies),
+            callers,
             admission,
             running,
             fetcher,
@@ -179,6 +189,7 @@ public final class Gateway implements AutoCloseable {
             probes,
             metrics,
             audit,
+            () -> AccessNews.tell(network, gateways),
             settings.graphBase());
     try {
       server =
@@ -189,6 +200,10 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
+    chores.scheduleWithFixedDelay(
+        news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(
+        callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
     if (certificate != null) {
       chores.scheduleWithFixedDelay(
           () -> certificate.renewal().ifPresent(server::secureWith),

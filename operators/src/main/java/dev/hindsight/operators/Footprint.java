@@ -18,6 +18,7 @@ public final class Footprint {
   private long[] regions = new long[16];
   private int size;
   private boolean tooLarge;
+  private long asked;
 
   /** The narrowest region that holds all matches of a pattern. */
   public static long region(long subject, long predicate, long object) {
@@ -28,6 +29,16 @@ public final class Footprint {
 
   public void add(long subject, long predicate, long object) {
     add(region(subject, predicate, object));
+  }
+
+  /** Notes that a store's own replicas were asked. */
+  public void ask(int store) {
+    asked |= 1L << store;
+  }
+
+  /** The mask of the stores that were asked. */
+  public long asked() {
+    return asked;
   }
 
   /** Gives up: the answer may depend on anything. */

@@ -14,5 +14,6 @@ public enum Service {
   EXTRACT,
   COPY,
   PLACEMENT,
-  FORWARD
+  FORWARD,
+  ACCESS_NEWS
 }

@@ -10,6 +10,7 @@ import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
@@ -71,6 +72,7 @@ final class Changer implements AutoCloseable {
     if (!setting.value().equals(Policy.textIn(Fiber.await(operator.ledger().snapshot())))) {
       Fiber.await(operator.ledger().amend(setting));
     }
+    AccessNews.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
   }
 
   /** Tells every node where this one is. */

@@ -1,10 +1,14 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Store;
+import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,8 +65,17 @@ final class SettingsOptions {
     return over(Settings.DEFAULT);
   }
 
+  /** For a cluster that exists. */
+  void checkStores(LocalCluster cluster) throws IOException {
+    if (noCopy != null) {
+      try (AdminClient operator = cluster.connect()) {
+        checkStores(operator.lastKnownLayout(Map.of()).stores().stream().map(Store::name).toList());
+      }
+    }
+  }
+
   /** A misspelt name would leave the store that was meant to be copied. */
-  void checkStores(List<String> stores) {
+  private void checkStores(List<String> stores) {
     for (String name : PolicyOptions.replacing(List.of(), noCopy)) {
       Usage.require(
           stores.contains(name),

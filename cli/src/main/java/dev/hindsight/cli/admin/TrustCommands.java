@@ -29,6 +29,7 @@ final class TrustCommands {
     @Override
     void change(Changer changer) throws IOException {
       LocalCluster cluster = changer.cluster();
+      options.checkStores(cluster);
       Settings former = cluster.config().settings();
       Settings next = options.over(former);
       changer.publish(next.policy());

@@ -2,16 +2,13 @@ package dev.hindsight.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
-import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +84,7 @@ final class UpCommand implements Callable<Integer> {
     LocalCluster cluster = folder.open();
     cluster.requireLocal();
     ClusterConfig config = cluster.config();
-    if (settings.noCopy != null) {
-      try (AdminClient operator = cluster.connect()) {
-        settings.checkStores(
-            operator.lastKnownLayout(Map.of()).stores().stream().map(Store::name).toList());
-      }
-    }
+    settings.checkStores(cluster);
     ClusterConfig changed = config.withSettings(settings.over(config.settings()));
     boolean moves = port != null && port != config.gateways().getFirst().getPort();
     if (port != null && moves) {

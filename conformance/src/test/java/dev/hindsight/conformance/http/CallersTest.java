@@ -18,10 +18,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -72,19 +69,11 @@ class CallersTest extends OnSmallCluster {
     return nobody.token(order(maker, name, more).ok().json().get("token").asText());
   }
 
-  private String auditText() {
-    try {
-      return Files.exists(cluster.auditFile()) ? Files.readString(cluster.auditFile()) : "";
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
   /** The last line that has these words, once there is one. */
   private JsonNode audited(String words) {
-    await(() -> auditText().contains(words) && auditText().endsWith("\n"));
+    await(() -> cluster.auditText().contains(words) && cluster.auditText().endsWith("\n"));
     return Json.readStored(
-        auditText().lines().filter(line -> line.contains(words)).toList().getLast(),
+        cluster.auditText().lines().filter(line -> line.contains(words)).toList().getLast(),
         JsonNode.class);
   }
 
@@ -225,7 +214,8 @@ class CallersTest extends OnSmallCluster {
     assertEquals("OK", audited("DELETE /tokens/dora").get("result").asText());
     dora.get("/data/by-dora?token=" + secret);
     assertEquals("UNAUTHENTICATED", audited("/data/by-dora").get("result").asText());
-    assertFalse(auditText().contains(secret) || auditText().contains("confidential"));
+    assertFalse(
+        cluster.auditText().contains(secret) || cluster.auditText().contains("confidential"));
   }
 
   @Test

@@ -23,6 +23,9 @@ import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.LeaderCourier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,6 +54,7 @@ final class SmallCluster implements AutoCloseable {
 
   private final ArrayDeque<AutoCloseable> parts = new ArrayDeque<>();
   private final Path folder;
+  private final LedgerServer member;
 
   SmallCluster(Path folder) {
     this(folder, List.of("a", "b"));
@@ -60,15 +64,16 @@ final class SmallCluster implements AutoCloseable {
   SmallCluster(Path folder, List<String> running) {
     this.folder = folder;
     Network hub = networks.start("hub");
-    keep(LedgerServer.start(
-            folder.resolve("ledger"),
-            HUB,
-            hub,
-            LAYOUT,
-            ReplicaServer.witnesses(hub),
-            new LeaderCourier(hub)))
-        .ready()
-        .join();
+    member =
+        keep(
+            LedgerServer.start(
+                folder.resolve("ledger"),
+                HUB,
+                hub,
+                LAYOUT,
+                ReplicaServer.witnesses(hub),
+                new LeaderCourier(hub)));
+    member.ready().join();
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     for (String store : running) {
       NettyNetwork network = networks.start(store);
@@ -167,6 +172,19 @@ final class SmallCluster implements AutoCloseable {
   /** All gateways share it. */
   Path auditFile() {
     return folder.resolve("audit.jsonl");
+  }
+
+  String auditText() {
+    try {
+      return Files.exists(auditFile()) ? Files.readString(auditFile()) : "";
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  void stopLedger() {
+    parts.remove(member);
+    member.close();
   }
 
   LedgerClient ledger() {

@@ -57,6 +57,10 @@ final class TestProvider implements AutoCloseable {
     key = newKey();
   }
 
+  void replaceKeyUnderItsName() throws JOSEException {
+    key = new ECKeyGenerator(Curve.P_256).keyID(key.getKeyID()).generate();
+  }
+
   JWTClaimsSet.Builder claims(String user, String... groups) {
     return new JWTClaimsSet.Builder()
         .issuer(issuer())

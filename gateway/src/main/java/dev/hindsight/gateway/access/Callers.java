@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,38 @@ public final class Callers {
   private final LedgerClient ledger;
   private final Tokens tokens;
   private final Policies policies;
-  private final Users users = new Users();
+  private final Users users;
   private final @Nullable String rootHash;
+  private final @Nullable RootRevocation rootRevocation;
 
-  /** With no root token, callers without a token may do everything. */
-  public Callers(LedgerClient ledger, @Nullable String rootHash, Policies policies) {
+  /**
+   * With no root token, callers without a token may do everything.
+   *
+   * @param folder the gateway's own
+   */
+  public Callers(LedgerClient ledger, @Nullable String rootHash, Policies policies, Path folder) {
     this.ledger = ledger;
     this.rootHash = rootHash;
     this.policies = policies;
     tokens = new Tokens(ledger, rootHash);
+    users = new Users(ledger);
+    rootRevocation =
+        rootHash == null ? null : new RootRevocation(folder.resolve("revoked-root"), rootHash);
+  }
+
+  /** Keeps what must outlast the gateway's process. It blocks. */
+  public void heard(Catalog catalog) {
+    if (rootRevocation != null && tokens.isRootRevoked(catalog)) {
+      rootRevocation.note();
+    }
+  }
+
+  /** It blocks. */
+  public void keepSignOnKeysFresh() {
+    SignOn signOn = ledger.latest() == null ? null : policies.latest().policy().signOn();
+    if (signOn != null) {
+      users.keepKeysFresh(signOn);
+    }
   }
 
   public Tokens tokens() {
@@ -67,6 +91,9 @@ public final class Callers {
   }
 
   private Caller holderOf(String secret, Exchange exchange, Supplier<Catalog> snapshot) {
+    if (secret.isBlank()) {
+      throw unauthenticated("the token is empty");
+    }
     String hash = TokenSecrets.hash(secret);
     if (hash.equals(rootHash)) {
       return new Caller(hash, EVERYTHING.name(), null);
@@ -110,8 +137,7 @@ public final class Callers {
       return signOn.rights(user.name(), user.groups(), catalog.layout());
     }
     if (caller.isRoot()) {
-      tokens.checkRoot(catalog);
-      return EVERYTHING;
+      return rootRights(tokens.isRootRevoked(catalog));
     }
     return tokens.require(caller.identity(), catalog).grant().rights(catalog.layout());
   }
@@ -120,9 +146,31 @@ public final class Callers {
   public Rights lastKnownRights(Caller caller) {
     Catalog latest = ledger.latest();
     // Only the root token and no token are recognised before the first snapshot.
-    return latest == null && (caller.isAnonymous() || caller.isRoot())
-        ? EVERYTHING
+    return latest == null && caller.isRoot()
+        ? rootRights(rootRevocation != null && rootRevocation.isNoted())
         : rights(caller, () -> requireNonNull(latest));
+  }
+
+  private static Rights rootRights(boolean revoked) {
+    if (revoked) {
+      throw unauthenticated("the root token was revoked");
+    }
+    return EVERYTHING;
+  }
+
+  /**
+   * The failure of a snapshot, as this caller may hear of it: a ledger that waits names stores.
+   *
+   * @param caller null while it is not recognised
+   */
+  public HindsightException asToldTo(@Nullable Caller caller, HindsightException failure) {
+    if (failure.code() != ErrorCode.STORE_UNREACHABLE) {
+      return failure;
+    }
+    return caller != null && lastKnownRights(caller).read() == Rights.ALL
+        ? failure
+        : new HindsightException(
+            failure.code(), "the ledger waits for a store; 'hindsight cluster status' names it");
   }
 
   static HindsightException unauthenticated(String problem) {

@@ -5,9 +5,13 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Policy} that holds, as the ledger changes it. */
@@ -42,19 +46,28 @@ public final class Policies {
   }
 
   /**
-   * The rules to check a request's head by. An idle gateway has not heard of changes, so where they
-   * decide, it first asks the ledger.
+   * The rules to check a request's head by. This gateway may have missed a change, so for a page or
+   * an unknown host it first asks the ledger.
    */
   public Rules forHeadOf(Exchange exchange) {
     Rules rules = latest();
     if (exchange.header(HttpHeaderNames.ORIGIN) == null && rules.origins().knowsHost(exchange)) {
       return rules;
     }
+    return fresh(exchange::await);
+  }
+
+  /** The addresses that may be opened now. It blocks. */
+  public List<String> allowedAddresses() {
+    return fresh(Fiber::await).policy().allowedAddresses();
+  }
+
+  private Rules fresh(Function<CompletableFuture<Catalog>, Catalog> wait) {
     try {
-      return at(exchange.await(ledger.snapshot()));
+      return at(wait.apply(ledger.snapshot()));
     } catch (HindsightException _) {
       // Without the ledger no data is served, and the console must still be able to say why.
-      return rules;
+      return latest();
     }
   }
 

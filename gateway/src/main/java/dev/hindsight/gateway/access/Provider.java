@@ -3,26 +3,20 @@ package dev.hindsight.gateway.access;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.JSONObjectUtils;
-import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.JWTParser;
+import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
-import java.io.IOException;
-import java.net.URI;
+import dev.hindsight.ledger.LedgerClient;
 import java.text.ParseException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -31,26 +25,23 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the access tokens of one {@link SignOn} against the keys that its provider publishes. */
 final class Provider {
-  private static final ResourceRetriever WEB = new DefaultResourceRetriever(3000, 3000, 1 << 20);
-
-  /** A token with an unknown key has the keys fetched again, at most twice in this time. */
-  private static final Duration BETWEEN_FETCHES = Duration.ofSeconds(1);
-
-  /** While the provider is down, its last keys hold for so long. */
-  private static final Duration OUTAGE = Duration.ofHours(4);
-
   /** What a good token says, and by which rules it was checked. */
   record User(SignOn signOn, String subject, String name, Set<String> groups, Instant end) {}
 
   private final SignOn signOn;
-  private @Nullable DefaultJWTProcessor<SecurityContext> processor;
+  private final ProviderKeys keys;
 
-  Provider(SignOn signOn) {
+  Provider(SignOn signOn, LedgerClient ledger) {
     this.signOn = signOn;
+    keys = new ProviderKeys(signOn.issuer(), ledger);
+  }
+
+  /** Fetches the keys if they are due. It blocks. */
+  void keepKeysFresh() {
+    var _ = keys.current();
   }
 
   SignOn signOn() {
@@ -60,7 +51,10 @@ final class Provider {
   /** It blocks. The library allows a minute past the token's end, so the caller checks that. */
   User verify(String token) {
     try {
-      JWTClaimsSet claims = processor().process(token, null);
+      JWTClaimsSet claims = claimsOf(parse(token));
+      if (claims.getSubject() == null || claims.getExpirationTime() == null) {
+        throw new BadJWTException("its sub or its exp has no value");
+      }
       Object name =
           Stream.of("preferred_username", "email", "client_id", "sub")
               .map(claims::getClaim)
@@ -73,12 +67,28 @@ final class Provider {
           (name + " <" + claims.getSubject() + ">").replaceAll("\\p{Cc}", " "),
           groupsIn(claims),
           claims.getExpirationTime().toInstant());
-    } catch (RateLimitReachedException _) {
-      throw Callers.unauthenticated("the access token's key is not known");
-    } catch (KeySourceException failure) {
-      throw unreachable(failure);
     } catch (ParseException | BadJOSEException | JOSEException bad) {
       throw Callers.unauthenticated("the access token is refused: " + bad.getMessage());
+    }
+  }
+
+  private static JWT parse(String token) throws ParseException {
+    try {
+      return JWTParser.parse(token);
+    } catch (RuntimeException _) {
+      // The library fails so on a header that is JSON's null.
+      throw new ParseException("it is not a JWT", 0);
+    }
+  }
+
+  private JWTClaimsSet claimsOf(JWT token) throws BadJOSEException, JOSEException {
+    try {
+      return processor(keys.current()).process(token, null);
+    } catch (BadJWTException ofItsClaims) {
+      throw ofItsClaims;
+    } catch (BadJOSEException _) {
+      // A new key may have the old one's name, or none.
+      return processor(keys.renewed()).process(token, null);
     }
   }
 
@@ -95,49 +105,22 @@ final class Provider {
     return groups.stream().map(String::valueOf).collect(Collectors.toUnmodifiableSet());
   }
 
-  private synchronized DefaultJWTProcessor<SecurityContext> processor() {
-    if (processor == null) {
-      var made = new DefaultJWTProcessor<SecurityContext>();
-      made.setJWSKeySelector(
-          new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys()));
-      made.setJWSTypeVerifier(
-          new DefaultJOSEObjectTypeVerifier<>(
-              JOSEObjectType.JWT,
-              new JOSEObjectType("at+jwt"),
-              new JOSEObjectType("application/at+jwt"),
-              null));
-      made.setJWTClaimsSetVerifier(
-          new DefaultJWTClaimsVerifier<>(
-              signOn.audience(),
-              new JWTClaimsSet.Builder().issuer(signOn.issuer()).build(),
-              Set.of("sub", "exp")));
-      processor = made;
-    }
-    return processor;
-  }
-
-  private JWKSource<SecurityContext> keys() {
-    String discovery = signOn.issuer().replaceFirst("/?$", "/.well-known/openid-configuration");
-    try {
-      Map<String, Object> found =
-          JSONObjectUtils.parse(WEB.retrieveResource(URI.create(discovery).toURL()).getContent());
-      if (!signOn.issuer().equals(found.get("issuer"))) {
-        throw new IOException("it calls itself " + found.get("issuer"));
-      }
-      URI keys = URI.create(SignOn.requireSafe(String.valueOf(found.get("jwks_uri"))));
-      return JWKSourceBuilder.create(keys.toURL(), WEB)
-          .refreshAheadCache(false)
-          .rateLimited(BETWEEN_FETCHES.toMillis())
-          .outageTolerant(OUTAGE.toMillis())
-          .build();
-    } catch (IOException | ParseException failure) {
-      throw unreachable(failure);
-    }
-  }
-
-  private HindsightException unreachable(Exception cause) {
-    return new HindsightException(
-        ErrorCode.NOT_READY,
-        "cannot get the keys of " + signOn.issuer() + ": " + cause.getMessage());
+  private DefaultJWTProcessor<SecurityContext> processor(JWKSet known) {
+    var made = new DefaultJWTProcessor<SecurityContext>();
+    made.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(
+            JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known)));
+    made.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT,
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
+    made.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            signOn.audience(),
+            new JWTClaimsSet.Builder().issuer(signOn.issuer()).build(),
+            Set.of("sub", "exp")));
+    return made;
   }
 }

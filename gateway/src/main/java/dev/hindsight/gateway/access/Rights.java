@@ -48,6 +48,10 @@ public record Rights(String name, long read, long write, long admin) {
     }
     int home = catalog.home(graph);
     boolean misspelt = home < 0 && graph.text().startsWith(Store.GRAPH_PREFIX);
-    require(!misspelt && canWrite(home < 0 ? newHome.id() : home), "write to the graph " + graph);
+    if (misspelt || !canWrite(home < 0 ? newHome.id() : home)) {
+      // A request with no graph and no store goes to a store whose name its sender may not know.
+      boolean hidden = graph.equals(newHome.graph()) && !canRead(newHome.id());
+      require(false, hidden ? "write to the default graph" : "write to the graph " + graph);
+    }
   }
 }

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +31,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tokens {
   private static final String KEY_PREFIX = "token/v1/";
+
+  /**
+   * Marks a token that has ended while those that it made go on. An entry is never written twice,
+   * so no race can bring back one that was removed.
+   */
+  private static final String ENDED_PREFIX = "token-ended/v1/";
+
   private static final String REVOKED_ROOT_PREFIX = "revoked-root/v1/";
 
-  /** Below the ledger's limit on settings, so that there is room to revoke the root token. */
+  /** Below half the ledger's limit on settings, so that there is room to revoke every token. */
   private static final int MAX_TOKENS = 16_000;
 
   private static final int MAX_CHARACTERS = 8 << 20;
   private static final int MAX_GENERATIONS = 16;
   private static final int MAX_SWEPT = 64;
   private static final int SCANNED_PER_TURN = 1024;
+  private static final long MOST_PAUSE_NANOS = 50_000_000;
 
   private final LedgerClient ledger;
   private final @Nullable String rootHash;
@@ -49,11 +59,8 @@ public final class Tokens {
     this.rootHash = rootHash;
   }
 
-  /** Refuses the root token if it has been revoked. */
-  void checkRoot(Catalog catalog) {
-    if (catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash)) {
-      throw Callers.unauthenticated("the root token was revoked");
-    }
+  boolean isRootRevoked(Catalog catalog) {
+    return catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash);
   }
 
   /** The token, unless it has been revoked. It may have expired. */
@@ -72,7 +79,11 @@ public final class Tokens {
 
   private @Nullable Token stored(String hash, Catalog catalog) {
     String json = catalog.settings().get(KEY_PREFIX + hash);
-    return json == null ? null : parse(json);
+    if (json == null) {
+      return null;
+    }
+    Token token = parse(json);
+    return catalog.settings().containsKey(ENDED_PREFIX + hash) ? token.withoutRights() : token;
   }
 
   private Token parse(String json) {
@@ -122,11 +133,33 @@ public final class Tokens {
       Long limit = parent.endSecond();
       end = limit == null || (end != null && end < limit) ? end : limit;
     }
-    makeRoom(grant.name(), catalog);
     Token token = new Token(grant, end, caller.name(), parent == null ? null : caller.identity());
-    String secret = TokenSecrets.create();
-    set(storing(TokenSecrets.hash(secret), token));
-    return new Made(secret, token.describe());
+    for (Catalog known = catalog; ; known = Fiber.await(ledger.snapshot())) {
+      makeRoom(grant.name(), known);
+      String secret = TokenSecrets.create();
+      String hash = TokenSecrets.hash(secret);
+      set(storing(hash, token));
+      if (!hasNamesake(hash, grant.name(), known)) {
+        return new Made(secret, token.describe());
+      }
+      // Each that sees another steps back, and whichever looks again last goes on.
+      set(removing(hash));
+      Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(MOST_PAUSE_NANOS));
+    }
+  }
+
+  /** Whether another token of this name has been stored since a snapshot. */
+  private boolean hasNamesake(String own, String name, Catalog since) {
+    Catalog now = Fiber.await(ledger.snapshot());
+    return Fiber.inOneGo(
+        now.settings().size(),
+        () ->
+            now.settings().keySet().stream()
+                .filter(key -> key.startsWith(KEY_PREFIX) && !since.settings().containsKey(key))
+                .map(key -> key.substring(KEY_PREFIX.length()))
+                .filter(hash -> !hash.equals(own))
+                .map(hash -> find(hash, now))
+                .anyMatch(other -> other != null && other.name().equals(name)));
   }
 
   /** Checks the name and the limits, and removes some entries that no longer serve. */
@@ -150,10 +183,15 @@ public final class Tokens {
       throw new HindsightException(ErrorCode.CONFLICT, "there is already a token named " + name);
     }
     List<String> swept = dead.subList(0, Math.min(dead.size(), MAX_SWEPT));
+    Stream<String> spentMarks =
+        catalog.settings().keySet().stream()
+            .filter(key -> key.startsWith(ENDED_PREFIX))
+            .filter(key -> !all.containsKey(key.substring(ENDED_PREFIX.length())))
+            .limit(MAX_SWEPT);
     Fiber.await(
         CompletableFuture.allOf(
-            swept.stream()
-                .map(hash -> ledger.amend(removing(hash)))
+            Stream.concat(swept.stream().map(hash -> KEY_PREFIX + hash), spentMarks)
+                .map(key -> ledger.amend(new Change.Setting(key, "")))
                 .toArray(CompletableFuture<?>[]::new)));
     requireWithin(all.size() - swept.size() < MAX_TOKENS, "the limit is 16,000 tokens");
     requireWithin(
@@ -195,8 +233,9 @@ public final class Tokens {
           "your own token came from %s, and would end with it; use another, or keep-made"
               .formatted(name));
     }
-    named.forEach(
-        (hash, token) -> set(keepMade ? storing(hash, token.withoutRights()) : removing(hash)));
+    for (String hash : named.keySet()) {
+      set(keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash));
+    }
   }
 
   /**
@@ -229,9 +268,10 @@ public final class Tokens {
   /** By hash. It lets other requests run meanwhile. */
   private Map<String, Token> all(Catalog catalog) {
     Map<String, Token> tokens = new HashMap<>();
-    for (Map.Entry<String, String> setting : catalog.settings().entrySet()) {
-      if (setting.getKey().startsWith(KEY_PREFIX)) {
-        tokens.put(setting.getKey().substring(KEY_PREFIX.length()), parse(setting.getValue()));
+    for (String key : catalog.settings().keySet()) {
+      if (key.startsWith(KEY_PREFIX)) {
+        String hash = key.substring(KEY_PREFIX.length());
+        tokens.put(hash, Objects.requireNonNull(stored(hash, catalog)));
         if (tokens.size() % SCANNED_PER_TURN == 0) {
           Fiber.pass();
         }

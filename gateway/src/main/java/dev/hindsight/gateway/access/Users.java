@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.ledger.LedgerClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -36,9 +37,11 @@ final class Users {
           (_, _) -> {
             throw new HindsightException(ErrorCode.OVERLOADED, "too many sign-ins are waiting");
           });
+  private final LedgerClient ledger;
   private @Nullable Provider provider;
 
-  Users() {
+  Users(LedgerClient ledger) {
+    this.ledger = ledger;
     verifiers.allowCoreThreadTimeOut(true);
   }
 
@@ -65,13 +68,22 @@ final class Users {
     return caller;
   }
 
+  /** Has the keys at hand before an outage, even if nobody signs in. It blocks. */
+  void keepKeysFresh(SignOn signOn) {
+    try {
+      providerOf(signOn).keepKeysFresh();
+    } catch (HindsightException _) {
+      // The next user who signs in is told.
+    }
+  }
+
   private static boolean hasEnded(Provider.User user) {
     return !Instant.now().isBefore(user.end());
   }
 
   private synchronized Provider providerOf(SignOn signOn) {
     if (provider == null || !provider.signOn().checksAs(signOn)) {
-      provider = new Provider(signOn);
+      provider = new Provider(signOn, ledger);
     }
     return provider;
   }

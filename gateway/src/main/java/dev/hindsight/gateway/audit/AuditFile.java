@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /**
  * A file that is renamed to {@code NAME.1} when it is full, which pushes the older ones up. It is
@@ -23,7 +24,7 @@ record AuditFile(Path path, long maxBytes, int kept) {
         }
       }
     }
-    Files.write(path, lines, CREATE, APPEND);
+    Files.write(path, lines, CREATE, APPEND, StandardOpenOption.DSYNC);
   }
 
   private Path aged(int age) {

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.audit;
 
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.wire.Fiber;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,10 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,20 +27,26 @@ public final class AuditLog implements AutoCloseable {
   private static final int KEPT_FILES = 15;
   private static final int MAX_WAITING = 65_536;
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration LAST_WORDS = Duration.ofSeconds(2);
 
   /** Anyone can be refused, and must not be able to push the other lines out of the files. */
   static final int REFUSALS_PER_MINUTE = 600;
 
-  private record Event(long millis, Map<String, ?> fields) {}
+  private record Event(long millis, Map<String, ?> fields, CompletableFuture<Void> done) {
+    Event(long millis, Map<String, ?> fields) {
+      this(millis, fields, new CompletableFuture<>());
+    }
+  }
 
   private final AuditFile file;
   private final BlockingQueue<Event> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final AtomicInteger refusals = new AtomicInteger();
   private final AtomicLong lost = new AtomicLong();
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile boolean closed;
   private final Thread thread = Thread.ofPlatform().name("audit").daemon().unstarted(this::run);
   private long reportedLost;
+  private volatile boolean stuck;
 
   public AuditLog(Path path) {
     this(new AuditFile(path, FILE_BYTES, KEPT_FILES));
@@ -50,9 +58,30 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public void add(Map<String, ?> fields) {
-    if (!waiting.offer(new Event(System.currentTimeMillis(), fields))) {
-      lost.incrementAndGet();
+    var _ = enqueue(fields);
+  }
+
+  /** Waits until the line is on the disk, unless the disk fails or has stopped answering. */
+  public void addDurably(Map<String, ?> fields) {
+    CompletableFuture<Void> done = enqueue(fields);
+    if (!stuck) {
+      Fiber.await(
+          done.orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+              .exceptionally(
+                  _ -> {
+                    stuck = true;
+                    return null;
+                  }));
     }
+  }
+
+  private CompletableFuture<Void> enqueue(Map<String, ?> fields) {
+    Event event = new Event(System.currentTimeMillis(), fields);
+    if (!waiting.offer(event)) {
+      lost.incrementAndGet();
+      event.done().complete(null);
+    }
+    return event.done();
   }
 
   /** Past a rate, refusals are only counted. */
@@ -75,10 +104,10 @@ public final class AuditLog implements AutoCloseable {
           minuteStart = System.nanoTime();
           countRefusals();
         }
-        write();
-      } while (!closed.await(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+        write(waiting.poll(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+      } while (!closed);
       countRefusals();
-      write();
+      write(waiting.poll());
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
@@ -91,12 +120,13 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private void write() {
-    List<Event> events = new ArrayList<>();
-    int count = waiting.drainTo(events);
-    if (count == 0) {
+  private void write(@Nullable Event first) {
+    stuck = false;
+    if (first == null) {
       return;
     }
+    List<Event> events = new ArrayList<>(List.of(first));
+    int count = 1 + waiting.drainTo(events);
     long lostNow = lost.get();
     if (lostNow > reportedLost) {
       events.addFirst(
@@ -120,11 +150,12 @@ public final class AuditLog implements AutoCloseable {
         LOG.warn("Cannot write {}: {}", file.path(), failure.toString());
       }
     }
+    events.forEach(event -> event.done().complete(null));
   }
 
   @Override
   public void close() {
-    closed.countDown();
+    closed = true;
     try {
       thread.join(LAST_WORDS);
     } catch (InterruptedException interrupted) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public final class RequestEvents {
   private static final List<String> PARAMETERS =
       List.of("store", "graph", "name", "delete", "replace", "to", "plan", "keep-made");
-  private static final int MAX_GRAPHS = 10;
+  static final int MAX_GRAPHS = 10;
   private static final int MAX_CHARACTERS = 300;
 
   private RequestEvents() {}
@@ -39,10 +39,12 @@ public final class RequestEvents {
   }
 
   /** Notes a bulk load, which commits along with {@code rest}. */
-  public static void note(Write rest, Term graph, long count, boolean deleting, Exchange exchange) {
+  public static void note(
+      Write rest, NamedGraphs graphs, long inserted, long deleted, Exchange exchange) {
     note(rest, exchange);
-    exchange.notes().put(deleting ? "deleted" : "inserted", count);
-    exchange.notes().put("graphs", names(Stream.of(graph)));
+    exchange.notes().put("inserted", inserted);
+    exchange.notes().put("deleted", deleted);
+    exchange.notes().put("graphs", names(graphs.list().stream()));
   }
 
   private static List<String> names(Stream<Term> graphs) {

@@ -104,7 +104,11 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
-    catalog = exchange.await(backend.ledger().snapshot());
+    try {
+      catalog = exchange.await(backend.ledger().snapshot());
+    } catch (HindsightException failure) {
+      throw backend.callers().asToldTo(caller, failure);
+    }
     return catalog;
   }
 

@@ -51,6 +51,7 @@ public final class Response {
 
   private boolean continued;
   private Consumer<Runnable> stalled = Runnable::run;
+  private Runnable succeeding = () -> {};
   private @Nullable Gzip gzip;
   private @Nullable HeldAnswer held;
 
@@ -72,6 +73,11 @@ public final class Response {
   /** Sets what runs each wait for a slow client. */
   public void whenStalled(Consumer<Runnable> waiter) {
     stalled = waiter;
+  }
+
+  /** Sets what runs, and may wait, just before a successful response that is sent whole. */
+  public void beforeSuccess(Runnable step) {
+    succeeding = step;
   }
 
   /** Whether a part has been given, which only a failure can take back. */
@@ -161,6 +167,9 @@ public final class Response {
     } else if (state == State.ENDED) {
       return;
     } else {
+      if (status < HttpResponseStatus.BAD_REQUEST.code()) {
+        succeeding.run();
+      }
       prepare(status, length);
       ByteBuf body = encode(bytes, length, true);
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());

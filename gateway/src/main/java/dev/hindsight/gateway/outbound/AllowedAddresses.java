@@ -20,12 +20,12 @@ public final class AllowedAddresses {
   /** Refuses a list with anything but web addresses. */
   public AllowedAddresses(List<String> prefixes) {
     this(() -> prefixes);
+    prefixes();
   }
 
   /** Follows a list that changes. */
   public AllowedAddresses(Supplier<List<String>> allowed) {
     this.allowed = allowed;
-    prefixes();
   }
 
   private List<URI> prefixes() {

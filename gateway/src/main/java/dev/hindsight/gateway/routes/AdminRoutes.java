@@ -20,8 +20,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
-/** Shapes and their plans, running queries, predicates and tokens. */
-record AdminRoutes(Learner learner) {
+/**
+ * Shapes and their plans, running queries, predicates and tokens.
+ *
+ * @param tellGateways returns once they have heard of a revocation
+ */
+record AdminRoutes(Learner learner, Runnable tellGateways) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
   private static final Term TRACE = Term.iri("urn:hindsight:revocation");
@@ -124,7 +128,7 @@ record AdminRoutes(Learner learner) {
             .completeOnTimeout(0L, TRACE_MILLIS, TimeUnit.MILLISECONDS));
   }
 
-  static void tokens(Call call) {
+  void tokens(Call call) {
     Exchange exchange = call.exchange();
     Tokens tokens = call.backend().callers().tokens();
     Rights rights = call.rights();
@@ -138,6 +142,7 @@ record AdminRoutes(Learner learner) {
           call.catalog(),
           path.getFirst(),
           call.parameters().flag("keep-made"));
+      tellGateways.run();
       leaveTraceInReplicas(call);
       exchange.response().json(200, Map.of("revoked", path.getFirst()));
       return;

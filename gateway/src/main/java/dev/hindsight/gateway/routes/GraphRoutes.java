@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The Graph Store Protocol, the export of every graph, and bulk loads. */
 final class GraphRoutes {
-  private static final Pattern BLANK = Pattern.compile("_:\\w([\\w.-]*[\\w-])?");
+  /** Any label that a store may hold. No IRI begins so. */
+  private static final Pattern BLANK = Pattern.compile("(?s)_:.+");
 
   private final String graphBase;
 

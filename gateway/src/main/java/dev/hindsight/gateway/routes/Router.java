@@ -40,6 +40,7 @@ public final class Router implements Consumer<Exchange> {
       Probes probes,
       Metrics metrics,
       AuditLog audit,
+      Runnable tellGateways,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;
@@ -51,7 +52,7 @@ public final class Router implements Consumer<Exchange> {
     this.copies = copies;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase);
-    admin = new AdminRoutes(learner);
+    admin = new AdminRoutes(learner, tellGateways);
   }
 
   @Override
@@ -87,7 +88,7 @@ public final class Router implements Consumer<Exchange> {
       exchange.fail(failure);
     }
     metrics.record(route, exchange);
-    audit(route, exchange);
+    auditFailure(route, exchange);
   }
 
   private void dispatch(Route route, Exchange exchange) {
@@ -106,6 +107,7 @@ public final class Router implements Consumer<Exchange> {
         if (route.writes(exchange)) {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
+        exchange.response().beforeSuccess(() -> auditSuccess(route, exchange));
         try (Call call = new Call(backend, exchange)) {
           dispatch(route, call);
         }
@@ -125,7 +127,7 @@ public final class Router implements Consumer<Exchange> {
       case CLAIM -> GraphRoutes.claim(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);
-      case TOKENS -> AdminRoutes.tokens(call);
+      case TOKENS -> admin.tokens(call);
       case STORES -> readiness.serveStores(call);
       case PREDICATES -> AdminRoutes.predicates(call);
       case NODES -> probes.nodes(call);
@@ -135,19 +137,31 @@ public final class Router implements Consumer<Exchange> {
     }
   }
 
-  private void audit(Route route, Exchange exchange) {
+  private static boolean changes(Route route, Exchange exchange) {
+    return exchange.outcome() != null || route.administers(exchange);
+  }
+
+  private static Map<String, Object> line(Route route, Exchange exchange) {
+    return RequestEvents.of((route == Route.SPARQL ? Route.UPDATE : route).label(), exchange);
+  }
+
+  private void auditSuccess(Route route, Exchange exchange) {
+    if (changes(route, exchange)) {
+      audit.addDurably(line(route, exchange));
+    }
+  }
+
+  private void auditFailure(Route route, Exchange exchange) {
     ErrorCode failure = exchange.failure();
-    if (failure == ErrorCode.UNAUTHENTICATED || failure == ErrorCode.FORBIDDEN) {
+    if (failure == null || failure == ErrorCode.OVERLOADED) {
+      return;
+    }
+    if (failure.httpStatus() == 401 || failure.httpStatus() == 403) {
       audit.addRefusal(RequestEvents.of("refused", exchange));
-    } else if ((exchange.outcome() != null || route.administers(exchange))
-        && failure != ErrorCode.OVERLOADED) {
-      Map<String, Object> line =
-          RequestEvents.of((route == Route.SPARQL ? Route.UPDATE : route).label(), exchange);
-      if (exchange.caller() == null) {
-        audit.addRefusal(line);
-      } else {
-        audit.add(line);
-      }
+    } else if (changes(route, exchange) && exchange.caller() == null) {
+      audit.addRefusal(line(route, exchange));
+    } else if (changes(route, exchange)) {
+      audit.add(line(route, exchange));
     }
   }
 

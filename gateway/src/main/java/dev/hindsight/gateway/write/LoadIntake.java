@@ -8,6 +8,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.audit.NamedGraphs;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.QuadSink;
@@ -15,6 +16,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ final class LoadIntake {
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<String> ignoredFiles = new ArrayList<>();
+  private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable BulkLoad bulk;
 
   /** Call it in the request's fiber. What is in {@code rest} commits along with the statements. */
@@ -56,7 +59,9 @@ final class LoadIntake {
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
-    checkGraph(usualGraph);
+    if (mode != UploadedFiles.Mode.ADD) {
+      checkGraph(usualGraph);
+    }
     for (int i = 0; i < threads; i++) {
       sinks.add(new Sink());
     }
@@ -78,8 +83,8 @@ final class LoadIntake {
   /** Refuses early, and by name, what the commit would. */
   private void checkGraph(Term graph) {
     rights.requireWrite(catalog, graph, commits.store());
-    int home = catalog.home(graph);
-    if (mode == UploadedFiles.Mode.REPLACE_STORE && home >= 0 && home != commits.store().id()) {
+    int home = mode == UploadedFiles.Mode.REPLACE_STORE ? catalog.home(graph) : -1;
+    if (home >= 0 && home != commits.store().id()) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
           "the files replace store %s, and name the graph %s of store %s"
@@ -111,8 +116,8 @@ final class LoadIntake {
       call.renewCatalog();
     }
     if (bulk != null) {
-      call.rights().requireWrite(call.catalog(), usualGraph, commits.store());
-      RequestEvents.note(rest, usualGraph, count(), deleting, call.exchange());
+      long count = count();
+      RequestEvents.note(rest, graphs, deleting ? 0 : count, deleting ? count : 0, call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
           ? commits.replaceStore(bulk, rest.homes())
           : commits.commit(bulk, rest);
@@ -133,7 +138,7 @@ final class LoadIntake {
   private final class Sink implements QuadSink {
     private final Slice usual = new Slice().set(usualGraph);
     private final List<Quad> held = new ArrayList<>();
-    private Term checked = usualGraph;
+    private byte[] checked = {};
     private long heldBytes;
     private long count;
     private BulkLoad.@Nullable Feed feed;
@@ -148,13 +153,12 @@ final class LoadIntake {
             "the request replaces the one graph %s, and the body names another, %s; a plain POST adds to several"
                 .formatted(usualGraph, named.toTerm()));
       }
-      if (named != null
-          && (rights.write() != Rights.ALL || mode == UploadedFiles.Mode.REPLACE_STORE)) {
-        Term name = named.toTerm();
-        if (!name.equals(checked)) {
-          checkGraph(name);
-          checked = name;
-        }
+      Slice graph = named == null ? usual : named;
+      if (!Arrays.equals(checked, 0, checked.length, graph.array(), graph.offset(), graph.end())) {
+        Term name = graph.toTerm();
+        checkGraph(name);
+        graphs.add(name);
+        checked = name.bytes();
       }
       if (deleting && (subject.kind() == TermKind.BLANK || object.kind() == TermKind.BLANK)) {
         throw new HindsightException(
@@ -163,7 +167,6 @@ final class LoadIntake {
       if (++count % HELD_QUADS == 0) {
         call.deadline().check();
       }
-      Slice graph = named == null ? usual : named;
       if (feed == null && count < HELD_QUADS && heldBytes < HELD_BYTES) {
         held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
         heldBytes += subject.length() + predicate.length() + object.length() + graph.length();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.audit.NamedGraphs;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
@@ -12,7 +13,6 @@ import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ final class Overflow implements AutoCloseable {
    */
   private final Set<Quad> undone = new HashSet<>();
 
+  private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable Load load;
   private CompletableFuture<Void> feeding = CompletableFuture.completedFuture(null);
   private long deleted;
@@ -72,10 +73,12 @@ final class Overflow implements AutoCloseable {
         () -> {
           for (Quad quad : deletes) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
+            graphs.add(quad.graph());
             open.deleter.add(quad);
           }
           for (Quad quad : inserts) {
             rights.requireWrite(catalog, quad.graph(), commits.store());
+            graphs.add(quad.graph());
             open.inserter.add(quad);
           }
         });
@@ -96,9 +99,7 @@ final class Overflow implements AutoCloseable {
           open.inserter.close();
         });
     Fiber.await(feeding);
-    RequestEvents.note(held, call.exchange());
-    call.exchange().notes().putAll(Map.of("inserted", inserted, "deleted", deleted));
-
+    RequestEvents.note(held, graphs, inserted, deleted, call.exchange());
     return commits.commit(open.bulk, held.withoutQuads());
   }
 

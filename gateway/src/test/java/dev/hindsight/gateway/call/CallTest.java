@@ -77,7 +77,7 @@ class CallTest {
             new ServedCounts(),
             _ -> predictedMicros,
             new Writer(networks.start("gateway"), ledger, scratch),
-            new Callers(ledger, null, new Policies(ledger, Policy.NONE, true)),
+            new Callers(ledger, null, new Policies(ledger, Policy.NONE, true), scratch),
             admission,
             new RunningCalls(),
             new Fetcher(new AllowedAddresses(List.of())),

@@ -40,7 +40,7 @@ public final class LedgerState {
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
 
-  static final int MAX_SETTINGS = 16_384;
+  static final int MAX_SETTINGS = 32_768;
   static final int MAX_SETTING_CHARACTERS = 16_384;
   private static final int MAX_UNAPPLIED_COMMITS = 200_000;
   private static final Outcome DONE = new Outcome.Done();

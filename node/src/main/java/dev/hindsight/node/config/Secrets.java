@@ -55,7 +55,11 @@ public record Secrets(Path folder) {
   }
 
   public String rootToken() throws IOException {
-    return TextFiles.read(adminToken()).strip();
+    String token = TextFiles.read(adminToken()).strip();
+    if (token.isEmpty()) {
+      throw new IOException(adminToken() + " is empty; it must hold the root token");
+    }
+    return token;
   }
 
   /** Starts a network on which every node of the configuration can be called. */

@@ -9,6 +9,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Sightings;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +120,7 @@ public final class ResultCache implements QueryRunner {
   }
 
   private final QueryRunner next;
+  private final ToLongFunction<Layout> barred;
   private final WriteClock clock = new WriteClock(CLOCK_BYTES);
   private final Cache<Key, Entry> entries =
       Caffeine.newBuilder()
@@ -140,7 +143,9 @@ public final class ResultCache implements QueryRunner {
   private final LongAdder tooLarge = new LongAdder();
   private @Nullable Catalog heard;
 
-  public ResultCache(QueryRunner next) {
+  /** {@code barred} gives the mask of the stores from which nothing may be kept. */
+  public ResultCache(QueryRunner next, ToLongFunction<Layout> barred) {
+    this.barred = barred;
     this.next = next;
     for (Miss miss : Miss.values()) {
       misses.put(miss, new LongAdder());
@@ -225,7 +230,8 @@ public final class ResultCache implements QueryRunner {
     next.run(watched, recorder);
     if (footprint.isTooLarge()) {
       tooLarge.increment();
-    } else if (canVouchFor(query.shape())) {
+    } else if (canVouchFor(query.shape())
+        && (footprint.asked() & barred.applyAsLong(query.catalog().layout())) == 0) {
       entries.put(key, new Entry(recorder, footprint.regions(), query.catalog()));
     }
   }

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.TupleSet;
 import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.operators.fragment.FragmentRequests;
@@ -70,6 +71,10 @@ final class RemoteFragment {
       List<Sent> into) {
     Catalog catalog = run.query().catalog();
     Shard shard = target.shard();
+    Footprint footprint = run.footprint();
+    if (footprint != null) {
+      footprint.ask(shard.store());
+    }
     int width = fragment.keys().length;
     Slice slice = new Slice();
     for (int next = 0; next < target.keys().length; ) {
@@ -100,7 +105,7 @@ final class RemoteFragment {
               quiet,
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
-              run.footprint() != null,
+              footprint != null,
               Fiber.isLong()),
           fragment,
           fragmentBytes,

@@ -80,7 +80,7 @@ class ResultCacheTest {
     try (TestFederation before = new TestFederation(folder, 1);
         TestFederation after = new TestFederation(other, 1)) {
       QueryRunner[] runner = {runner(before)};
-      ResultCache cache = new ResultCache((query, sink) -> runner[0].run(query, sink));
+      ResultCache cache = new ResultCache((query, sink) -> runner[0].run(query, sink), _ -> 0);
       insert(before, "old");
       cache.jumped(before.catalog());
       ask(before, cache, text);
@@ -121,7 +121,7 @@ class ResultCacheTest {
   }
 
   private static ResultCache cache(TestFederation stores) {
-    ResultCache cache = new ResultCache(runner(stores));
+    ResultCache cache = new ResultCache(runner(stores), _ -> 0);
     cache.jumped(stores.catalog());
     stores.listen(cache::changed);
     return cache;
