@@ -6,11 +6,14 @@ import java.util.Arrays;
 public final class TermTable implements Terms {
   private static final int MAX_SPARE_BYTES = 128 << 10;
 
-  /** With more, clearing takes long, and would keep much memory that nothing accounts for. */
+  /** With more, clearing takes long, and would keep much memory from other work. */
   private static final int MAX_CLEARED_TERMS = 1 << 18;
 
   /** Finding one term's bucket costs about as much as clearing so many in a row. */
   private static final int CLEARED_PER_TERM = 32;
+
+  /** A larger array grows by half, and not to twice its size. */
+  private static final int MAX_DOUBLED_BYTES = 8 << 20;
 
   public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
 
@@ -29,7 +32,7 @@ public final class TermTable implements Terms {
     }
     int start = ends[size];
     if (length > arena.length - start) {
-      arena = Arrays.copyOf(arena, Encoder.grownLength(arena.length, (long) start + length));
+      arena = Arrays.copyOf(arena, grownLength(length));
     }
     System.arraycopy(array, offset, arena, start, length);
     int id = ++size;
@@ -47,11 +50,22 @@ public final class TermTable implements Terms {
    */
   public void makeRoom(int terms, int bytes) {
     if (bytes > arena.length - ends[size]) {
-      arena = Arrays.copyOf(arena, Encoder.grownLength(arena.length, (long) ends[size] + bytes));
+      arena = Arrays.copyOf(arena, grownLength(bytes));
     }
     while (size + terms + 1 >= ends.length) {
       grow();
     }
+  }
+
+  private int grownLength(int more) {
+    int doubled = arena.length > MAX_DOUBLED_BYTES ? arena.length / 4 * 3 : arena.length;
+    return Encoder.grownLength(doubled, (long) ends[size] + more);
+  }
+
+  /** The size of the arrays that it would make for so many more terms and bytes. */
+  public long bytesToGrow(int terms, int bytes) {
+    return (bytes > arena.length - ends[size] ? grownLength(bytes) : 0)
+        + (size + terms + 1 >= ends.length ? 40L * ends.length : 0);
   }
 
   public boolean hasRoom(int terms, int bytes) {
@@ -82,9 +96,14 @@ public final class TermTable implements Terms {
     return ends[size] + 20L * size;
   }
 
+  /** With the room that it has for more. */
+  public long bytesHeld() {
+    return arena.length + 20L * ends.length;
+  }
+
   /** Forgets every term but the first {@code kept}. Their ids will be given out again. */
   public void truncate(int kept) {
-    if (kept == 0 && size > MAX_CLEARED_TERMS) {
+    if (kept == 0 && (size > MAX_CLEARED_TERMS || arena.length > 2 * MAX_DOUBLED_BYTES)) {
       arena = new byte[1024];
       ends = new int[32];
       hashes = new long[32];

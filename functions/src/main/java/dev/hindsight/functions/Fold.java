@@ -1,5 +1,7 @@
 package dev.hindsight.functions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -7,7 +9,6 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
 import java.util.Comparator;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ interface Fold {
 
   /** Adds the values of a fold of the same kind, from what that wrote. */
   void absorb(Decoder in);
+
+  static long bytesOf(BigDecimal number) {
+    int bits = number.unscaledValue().bitLength();
+    return bits < Long.SIZE ? 32 : 88 + bits / Byte.SIZE;
+  }
 
   static Fold of(Aggregate aggregate) {
     return switch (aggregate.kind()) {
@@ -138,6 +144,11 @@ interface Fold {
       count += in.number();
       failed |= in.bool();
     }
+
+    @Override
+    public long heldBytes() {
+      return bytesOf(finite);
+    }
   }
 
   /** MIN or MAX in the order of ORDER BY, where an error is lowest. Spelling breaks ties. */
@@ -186,17 +197,24 @@ interface Fold {
 
     @Override
     public long heldBytes() {
-      return best == null ? 0 : best.term().bytes().length;
+      if (best == null) {
+        return 0;
+      }
+      BigDecimal value = best.value();
+      return 32 + best.term().bytes().length + (value == null ? 0 : bytesOf(value));
     }
   }
 
   /** GROUP_CONCAT, in the order in which rows arrive. */
   final class Concatenation implements Fold {
-    private final StringJoiner text;
+    private final String separator;
+    private final Encoder text = new Encoder(16);
+    private long characters;
+    private boolean started;
     private boolean failed;
 
     Concatenation(String separator) {
-      text = new StringJoiner(separator);
+      this.separator = separator;
     }
 
     @Override
@@ -204,18 +222,27 @@ interface Fold {
       if (value == null || value.kind() == TermKind.BLANK) {
         failed = true;
       } else {
-        Strings.checkLength(text.add(value.text()).length());
+        append(started ? separator : "");
+        append(value.text());
+        started = true;
       }
+    }
+
+    private void append(String part) {
+      characters += part.length();
+      Strings.checkLength(characters);
+      byte[] bytes = part.getBytes(UTF_8);
+      text.raw(bytes, 0, bytes.length);
     }
 
     @Override
     public @Nullable Term result() {
-      return failed ? null : Term.string(text.toString());
+      return failed ? null : Term.string(new String(text.array(), 0, text.size(), UTF_8));
     }
 
     @Override
     public void write(Encoder out) {
-      out.bool(failed).string(text.toString());
+      out.bool(failed).number(text.size()).raw(text.array(), 0, text.size());
     }
 
     /** Only a group that has had a value is ever written, so its text is one more item. */
@@ -227,7 +254,7 @@ interface Fold {
 
     @Override
     public long heldBytes() {
-      return 2L * text.length();
+      return text.array().length;
     }
   }
 }

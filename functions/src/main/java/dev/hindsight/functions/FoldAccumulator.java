@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class FoldAccumulator implements Accumulator {
   private static final int BYTES_PER_GROUP = 96;
 
+  private static final int UNCHECKED_BYTES = 1 << 20;
   private static final int LEAST_COUNTED_ROWS = 256;
 
   private final Formula argument;
@@ -24,6 +25,11 @@ final class FoldAccumulator implements Accumulator {
   private final List<Fold> folds = new ArrayList<>();
   private long heldBytes;
 
+  /** What {@link #bytesUsed} last counted of that, and how much of it the run is known to allow. */
+  private long countedBytes;
+
+  private long allowedBytes;
+
   FoldAccumulator(Formula argument, int slot, Supplier<Fold> empty) {
     this.slot = slot;
     this.argument = argument;
@@ -35,7 +41,16 @@ final class FoldAccumulator implements Accumulator {
     Fold fold = fold(group);
     heldBytes -= fold.heldBytes();
     fold.add(argument.term(Row.of(scope, columns, row)));
+    grew(scope, fold);
+  }
+
+  /** One batch of long values can outgrow the heap before its operator looks. */
+  private void grew(Scope scope, Fold fold) {
     heldBytes += fold.heldBytes();
+    if (heldBytes > allowedBytes + UNCHECKED_BYTES) {
+      scope.checkRoomFor(heldBytes - countedBytes);
+      allowedBytes = heldBytes;
+    }
   }
 
   @Override
@@ -57,7 +72,7 @@ final class FoldAccumulator implements Accumulator {
           Fold.Repeating fold = (Fold.Repeating) fold(group);
           heldBytes -= fold.heldBytes();
           fold.add(id == Terms.UNBOUND ? null : scope.terms().term(id), times);
-          heldBytes += fold.heldBytes();
+          grew(scope, fold);
         });
   }
 
@@ -79,12 +94,15 @@ final class FoldAccumulator implements Accumulator {
 
   @Override
   public long bytesUsed() {
+    countedBytes = heldBytes;
+    allowedBytes = heldBytes;
     return (long) BYTES_PER_GROUP * folds.size() + heldBytes;
   }
 
   private Fold fold(int group) {
     while (folds.size() <= group) {
       folds.add(empty.get());
+      heldBytes += folds.getLast().heldBytes();
     }
     return folds.get(group);
   }

@@ -16,6 +16,9 @@ public interface Scope {
   /** Throws if the run must stop. Long loops, such as a regular expression's, call it. */
   void checkpoint();
 
+  /** Fails the run if it could not hold this much more. */
+  default void checkRoomFor(long bytes) {}
+
   /**
    * The run's own object for a key, made on first use: scratch space and parsed parameters. Keys
    * are compared by identity. It is called for every row, and the supplier never calls it again.

@@ -98,14 +98,20 @@ abstract sealed class StatisticalFolds implements Fold {
       sum = sum.add(new BigDecimal(in.string()));
       squares = squares.add(new BigDecimal(in.string()));
     }
+
+    @Override
+    public long heldBytes() {
+      return Fold.bytesOf(sum) + Fold.bytesOf(squares);
+    }
   }
 
   /** The median, or the lowest of the most frequent values. */
   static final class Typical extends StatisticalFolds {
-    private static final int BYTES_PER_VALUE = 112;
+    private static final int BYTES_PER_VALUE = 64;
 
     private final boolean median;
     private final TreeMap<BigDecimal, Long> counts = new TreeMap<>();
+    private long heldBytes;
 
     Typical(boolean median) {
       this.median = median;
@@ -113,7 +119,13 @@ abstract sealed class StatisticalFolds implements Fold {
 
     @Override
     void include(BigDecimal value) {
-      counts.merge(value, 1L, Long::sum);
+      include(value, 1);
+    }
+
+    private void include(BigDecimal value, long times) {
+      if (counts.merge(value, times, Long::sum) == times) {
+        heldBytes += BYTES_PER_VALUE + Fold.bytesOf(value);
+      }
     }
 
     @Override
@@ -154,13 +166,13 @@ abstract sealed class StatisticalFolds implements Fold {
     public void absorb(Decoder in) {
       super.absorb(in);
       while (in.hasMore()) {
-        counts.merge(new BigDecimal(in.string()), in.number(), Long::sum);
+        include(new BigDecimal(in.string()), in.number());
       }
     }
 
     @Override
     public long heldBytes() {
-      return (long) BYTES_PER_VALUE * counts.size();
+      return heldBytes;
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.operators;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Scope;
@@ -32,6 +33,7 @@ public abstract class Run implements Scope {
 
   private final long nowMillis;
   private final long memoryLimitBytes;
+  private final MemoryAccount.Holding memory;
   private final int batchRows;
   private final long[] rowsIn;
   private final long[] rowsOut;
@@ -44,7 +46,13 @@ public abstract class Run implements Scope {
   private long reservedBytes;
 
   protected Run(
-      Term[] parameters, long nowMillis, int items, int batchRows, long memoryLimitBytes) {
+      Term[] parameters,
+      long nowMillis,
+      int items,
+      int batchRows,
+      long memoryLimitBytes,
+      MemoryAccount account) {
+    memory = account.open();
     this.parameters = parameters;
     this.nowMillis = nowMillis;
     this.batchRows = batchRows;
@@ -71,6 +79,14 @@ public abstract class Run implements Scope {
 
   /** The memory that this run's terms take. */
   protected abstract long termBytes();
+
+  /** What it holds beyond that and what operators reserve: buffers, and room for more terms. */
+  protected abstract long overheadBytes();
+
+  /** The failure for a run that is within its own limit, when the node's memory is spent. */
+  protected HindsightException shortage() {
+    return MemoryAccount.spent();
+  }
 
   @Override
   public final Term parameter(int index) {
@@ -149,11 +165,12 @@ public abstract class Run implements Scope {
   }
 
   final ExternalSort externalSort() {
-    return new ExternalSort(scratch(), Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL));
+    return new ExternalSort(
+        scratch(), Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL), memory.account());
   }
 
-  /** Fails the run if it could not hold this much more. */
-  final void checkRoomFor(long bytes) {
+  @Override
+  public final void checkRoomFor(long bytes) {
     try {
       reserve(bytes);
     } finally {
@@ -253,13 +270,29 @@ public abstract class Run implements Scope {
   }
 
   /** Accounts for memory that an operator holds, and fails the run if it is too much. */
-  public void reserve(long bytes) {
+  public final void reserve(long bytes) {
     reservedBytes += bytes;
     if (bytesHeld() > memoryLimitBytes) {
       throw new HindsightException(
           ErrorCode.MEMORY_LIMIT,
           "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
     }
+    if (!memory.tryResize(bytesHeld() + overheadBytes())) {
+      throw shortage();
+    }
+  }
+
+  /** Fails the run unless it may replace arrays that it holds with new ones of this size. */
+  protected final void checkRoomToGrow(long bytes) {
+    reserve(0);
+    if (!memory.account().canCopyInto(bytes)) {
+      throw shortage();
+    }
+  }
+
+  /** For the end of the run, however it ends. */
+  protected final void releaseMemory() {
+    memory.close();
   }
 
   public final void release(long bytes) {

@@ -3,6 +3,7 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
@@ -58,8 +59,9 @@ public abstract class ShardRun extends Run implements Terms {
       long nowMillis,
       int items,
       int batchRows,
-      long memoryLimitBytes) {
-    super(parameters, nowMillis, items, batchRows, memoryLimitBytes);
+      long memoryLimitBytes,
+      MemoryAccount account) {
+    super(parameters, nowMillis, items, batchRows, memoryLimitBytes, account);
     this.footprint = footprint;
     this.view = view;
     defaultGraphs = present(view, dataset.defaultGraphs());
@@ -79,6 +81,9 @@ public abstract class ShardRun extends Run implements Terms {
     }
     if (strangers == null) {
       strangers = TermTable.SPARES.borrow();
+    }
+    if (!strangers.hasRoom(1, length) && strangers.find(array, offset, length) == UNBOUND) {
+      checkRoomToGrow(strangers.bytesToGrow(1, length));
     }
     return -strangers.intern(array, offset, length);
   }
@@ -117,6 +122,7 @@ public abstract class ShardRun extends Run implements Terms {
   protected final void prepareForStrangers() {
     TermTable table = strangers;
     if (table != null && table.size() > 2 * PAGE_TERMS && !table.hasRoom(PAGE_TERMS, PAGE_BYTES)) {
+      checkRoomToGrow(table.bytesToGrow(PAGE_TERMS, PAGE_BYTES));
       Fiber.inOneGo(
           table.size(),
           () -> {
@@ -137,6 +143,11 @@ public abstract class ShardRun extends Run implements Terms {
   @Override
   protected final long termBytes() {
     return strangers == null ? 0 : strangers.bytesUsed();
+  }
+
+  @Override
+  protected long overheadBytes() {
+    return scratch.array().length + (strangers == null ? 0 : strangers.bytesHeld() - termBytes());
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -73,7 +74,16 @@ abstract class OnSmallShard {
     int spills;
 
     TestRun(int batchRows, long spillBytes) {
-      super(view, new Term[0], Dataset.EVERYTHING, null, 0, 2, batchRows, 1 << 30);
+      super(
+          view,
+          new Term[0],
+          Dataset.EVERYTHING,
+          null,
+          0,
+          2,
+          batchRows,
+          1 << 30,
+          new MemoryAccount(1L << 32));
       this.spillBytes = spillBytes;
     }
 

@@ -15,7 +15,7 @@ final class Delta {
   /** Clears, deletes and inserts in one change may bring up to four new terms each. */
   private static final int TERMS_PER_ENTRY = 4;
 
-  private static final int MAX_TERM_BYTES = 4 << 20;
+  static final int MAX_TERM_BYTES = 4 << 20;
 
   private static final int SUBJECT = 0;
   private static final int PREDICATE = 1;
@@ -87,6 +87,11 @@ final class Delta {
 
   int commits() {
     return commits;
+  }
+
+  /** Other threads may see an older number. */
+  long termBytes() {
+    return termBytes;
   }
 
   boolean hasRoomFor(long more) {
@@ -226,6 +231,10 @@ final class Delta {
       this.limit = limit;
       this.knownTerms = knownTerms;
       this.clearing = clearing;
+    }
+
+    Delta delta() {
+      return Delta.this;
     }
 
     @Override

@@ -62,8 +62,12 @@ final class Dictionary {
     for (long entry = slots.getLong(slot); entry != 0; entry = slots.getLong(slot)) {
       if ((entry & MARK_MASK) == mark) {
         int ordinal = (int) (entry >>> MARK_BITS);
-        read(ordinal, scratch);
-        if (Arrays.equals(scratch.array(), 0, scratch.length(), array, offset, offset + length)) {
+        int head = Math.min(length, TermHead.MOST_BYTES);
+        if (read(ordinal, scratch, head) == length
+            && Arrays.equals(scratch.array(), 0, head, array, offset, offset + head)
+            && (head == length
+                || TermHead.compareRest(file, originOf(ordinal), length, array, offset, length)
+                    == 0)) {
           return ordinal;
         }
       }
@@ -119,16 +123,35 @@ final class Dictionary {
   }
 
   void read(int ordinal, Slice into) {
+    read(ordinal, into, Integer.MAX_VALUE);
+  }
+
+  /** Reads no more than so much of a term, and returns its whole length. */
+  private int read(int ordinal, Slice into, int most) {
     int index = (ordinal - 1) & (BLOCK - 1);
     long block = blocks.getLong((ordinal - 1) / BLOCK);
     int stride = strideOf(block);
-    int shared = (int) file.getLong(block + 1 + (long) index * stride) & MAX_SHARED;
+    int shared = sharedOf(block, stride, index);
     long start = startOf(block, stride, index);
     int own = (int) (startOf(block, stride, index + 1) - start);
     long text = textOf(block, stride);
-    byte[] term = into.reserve(shared + own);
+    int taken = Math.clamp(most - shared, 0, own);
+    byte[] term = into.reserve(shared + taken);
     file.copyWords(text, term, 0, shared);
-    file.copyWords(text + start, term, shared, own);
+    file.copyWords(text + start, term, shared, taken);
+    return shared + own;
+  }
+
+  /** See {@link TermHead#origin}. */
+  private long originOf(int ordinal) {
+    int index = (ordinal - 1) & (BLOCK - 1);
+    long block = blocks.getLong((ordinal - 1) / BLOCK);
+    int stride = strideOf(block);
+    return textOf(block, stride) + startOf(block, stride, index) - sharedOf(block, stride, index);
+  }
+
+  private int sharedOf(long block, int stride, int index) {
+    return (int) file.getLong(block + 1 + (long) index * stride) & MAX_SHARED;
   }
 
   private int strideOf(long block) {
@@ -152,9 +175,9 @@ final class Dictionary {
   /** Finds terms that come in order, by galloping. It reads the file from front to back. */
   final class Follower {
     private final Reader terms = new Reader();
-    private final Slice term = new Slice();
+    private final TermHead term = terms.newHead();
 
-    /** The first term that is not below the last one sought. The slice holds it. */
+    /** The first term that is not below the last one sought. The head stands on it. */
     private int ordinal;
 
     /** A little under the usual distance from one sought term to the next. */
@@ -162,7 +185,7 @@ final class Dictionary {
 
     /** A term's ordinal, or 0. */
     int find(Slice sought) {
-      int order = ordinal == 0 ? -1 : ordinal > size ? 1 : compareTo(sought);
+      int order = ordinal == 0 ? -1 : ordinal > size ? 1 : term.compareTo(sought);
       if (order < 0) {
         order = advanceTo(sought);
       }
@@ -177,7 +200,7 @@ final class Dictionary {
       for (long step = usualGap; order != 0 && above - below > 1; step += above > size ? step : 0) {
         ordinal = (int) Math.min(below + step, (below + above) >>> 1);
         terms.read(ordinal, term);
-        order = compareTo(sought);
+        order = term.compareTo(sought);
         below = order < 0 ? ordinal : below;
         above = order < 0 ? above : ordinal;
       }
@@ -187,11 +210,6 @@ final class Dictionary {
       ordinal = above;
       usualGap = Math.max(1, (usualGap + above - from) >>> 2);
       return order;
-    }
-
-    private int compareTo(Slice sought) {
-      return Arrays.compareUnsigned(
-          term.array(), 0, term.length(), sought.array(), sought.offset(), sought.end());
     }
   }
 
@@ -209,21 +227,37 @@ final class Dictionary {
     private int number = -1;
     private int stride;
 
+    TermHead newHead() {
+      return new TermHead(file);
+    }
+
+    void read(int ordinal, TermHead into) {
+      into.length = read(ordinal, into.head, TermHead.MOST_BYTES);
+      if (into.length > TermHead.MOST_BYTES) {
+        into.origin = originOf(ordinal);
+      }
+    }
+
     void read(int ordinal, Slice into) {
+      read(ordinal, into, Integer.MAX_VALUE);
+    }
+
+    private int read(int ordinal, Slice into, int most) {
       if ((ordinal - 1) / BLOCK != number) {
         enter((ordinal - 1) / BLOCK);
       }
       if (stride > MOST_STRIDE) {
-        Dictionary.this.read(ordinal, into);
-        return;
+        return Dictionary.this.read(ordinal, into, most);
       }
       int index = (ordinal - 1) & (BLOCK - 1);
       int shared = Byte.toUnsignedInt(header[index * stride]);
       int start = index == 0 ? 0 : end(index - 1);
       int own = end(index) - start;
-      byte[] term = into.reserve(shared + own);
+      int taken = Math.min(own, most - shared);
+      byte[] term = into.reserve(shared + taken);
       System.arraycopy(texts.array(), 0, term, 0, shared);
-      System.arraycopy(texts.array(), start, term, shared, own);
+      System.arraycopy(texts.array(), start, term, shared, taken);
+      return shared + own;
     }
 
     private void enter(int next) {
@@ -263,13 +297,14 @@ final class Dictionary {
     private final int[] occupants = new int[ENTERED_AT_ONCE];
     private int entered;
 
-    private final Encoder text = new Encoder();
+    private final BlockText text;
     private final int[] shared = new int[BLOCK];
     private final int[] ends = new int[BLOCK];
     private int size;
 
-    Writer(StoredFile.Output output, int terms, Tables tables) {
+    Writer(StoredFile.Output output, int terms, Tables tables, BlockText text) {
       this.output = output;
+      this.text = text;
       blocks = new Column.Writer(output);
       ordinals = tables.ints(slotsFor(terms));
       marks = tables.ints(terms / Integer.BYTES + 1);
@@ -280,10 +315,10 @@ final class Dictionary {
       int common = 0;
       if (index > 0) {
         int head = Math.min(ends[0], MAX_SHARED);
-        common = Arrays.mismatch(text.array(), 0, head, term.array(), term.offset(), term.end());
+        common = Arrays.mismatch(text.start(), 0, head, term.array(), term.offset(), term.end());
         common = common < 0 ? head : common;
       }
-      text.raw(term.array(), term.offset() + common, term.length() - common);
+      text.append(term.array(), term.offset() + common, term.length() - common);
       shared[index] = common;
       ends[index] = text.size();
       if (index == BLOCK - 1) {
@@ -345,9 +380,9 @@ final class Dictionary {
         }
       }
       long position = output.position();
-      output.buffer().raw(header, 0, header.length).raw(text.array(), 0, text.size());
+      output.buffer().raw(header, 0, header.length);
+      text.moveTo(output);
       blocks.add(position);
-      text.clear();
     }
   }
 }

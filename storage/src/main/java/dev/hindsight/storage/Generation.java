@@ -81,6 +81,15 @@ final class Generation {
     return recent.termCount() == 0 ? sealed : sealed.plus(recent, deltaLink);
   }
 
+  /** Its own, and those among its sealed layers. */
+  Stream<Delta> deltas() {
+    return Stream.concat(
+        Stream.of(delta),
+        sealed.list().stream()
+            .filter(Delta.Snapshot.class::isInstance)
+            .map(layer -> ((Delta.Snapshot) layer).delta()));
+  }
+
   /** Fails only if every holder has let go. */
   boolean tryRetain() {
     return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,12 @@ final class ReadableVersions {
   /** Bounds the grace period's memory: a delta takes about 300 bytes for each entry. */
   private static final int MAX_RETIRED_ENTRIES = 12 * MAX_DELTA_ENTRIES;
 
+  /** The same for long terms, while the deltas of all shards take more than their share. */
+  private static final long MAX_RETIRED_TERM_BYTES = 16 << 20;
+
+  private static final MemoryAccount DELTAS =
+      MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 8);
+
   private static final int MIN_DELTA_ENTRIES = 256;
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -36,6 +43,9 @@ final class ReadableVersions {
 
   /** When each earlier generation was retired, oldest first. */
   private final Deque<Long> retiredNanos = new ArrayDeque<>();
+
+  /** The terms of the deltas that generations hold. */
+  private final MemoryAccount.Holding memory = DELTAS.open();
 
   private boolean expiryScheduled;
   private volatile long applied;
@@ -161,6 +171,7 @@ final class ReadableVersions {
         next[0] = restacked;
         generations = next;
         unwanted = expected;
+        expire();
       }
       return unwanted == expected;
     } finally {
@@ -168,10 +179,13 @@ final class ReadableVersions {
     }
   }
 
+  /** A delta with long terms counts as several. */
   long layersInMemory() {
     long count = 0;
     for (Layer layer : current().sealed.layers) {
-      count += layer instanceof Delta.Snapshot ? 1 : 0;
+      if (layer instanceof Delta.Snapshot recent) {
+        count += Math.max(1, recent.delta().termBytes() / Delta.MAX_TERM_BYTES);
+      }
     }
     return count;
   }
@@ -184,11 +198,29 @@ final class ReadableVersions {
       retiredNanos.removeFirst();
       dropOldest();
     }
+    memory.insist(termBytes(generations.length));
+    // The newest of them stays, for the queries that began just before it was retired.
+    while (retiredNanos.size() > 1
+        && DELTAS.heldBytes() > DELTAS.limitBytes()
+        && memory.bytes() - termBytes(1) > MAX_RETIRED_TERM_BYTES) {
+      retiredNanos.removeFirst();
+      dropOldest();
+      memory.insist(termBytes(generations.length));
+    }
     if (!retiredNanos.isEmpty() && !expiryScheduled) {
       expiryScheduled = true;
       CompletableFuture.delayedExecutor(GRACE_NANOS, TimeUnit.NANOSECONDS, StorageThreads.THREADS)
           .execute(this::expireOnTimer);
     }
+  }
+
+  /** Of the deltas that so many of the newest generations hold. */
+  private long termBytes(int newest) {
+    return Arrays.stream(generations, 0, newest)
+        .flatMap(Generation::deltas)
+        .distinct()
+        .mapToLong(Delta::termBytes)
+        .sum();
   }
 
   private int retiredEntries() {
@@ -210,6 +242,7 @@ final class ReadableVersions {
     retiredNanos.clear();
     Generation[] all = generations;
     generations = new Generation[0];
+    memory.close();
     Arrays.stream(all).forEach(Generation::release);
   }
 }

@@ -31,7 +31,7 @@ final class SegmentWriter {
     try (StoredFile.Output output = new StoredFile.Output(path, Segment.MARKER);
         Tables tables = new Tables()) {
       Encoder metadata = new Encoder();
-      writeTerms(output, content, metadata);
+      writeTerms(directory, output, content, metadata);
       boolean tagged = outline.hasDeletions() || outline.graphs().size() > 1;
       Tables.Ints keys = tables.ints(outline.termCount());
       GraphIndex.Writer byGraph =
@@ -62,11 +62,13 @@ final class SegmentWriter {
     }
   }
 
-  private static void writeTerms(StoredFile.Output output, Content content, Encoder metadata)
+  private static void writeTerms(
+      Path directory, StoredFile.Output output, Content content, Encoder metadata)
       throws IOException {
-    try (Tables tables = new Tables()) {
+    try (Tables tables = new Tables();
+        BlockText text = new BlockText(directory)) {
       Dictionary.Writer terms =
-          new Dictionary.Writer(output, content.outline().termCount(), tables);
+          new Dictionary.Writer(output, content.outline().termCount(), tables, text);
       content.writeTerms(terms);
       terms.finish(metadata);
     }

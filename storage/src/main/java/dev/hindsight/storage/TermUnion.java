@@ -22,13 +22,15 @@ final class TermUnion {
     final Dictionary.Reader terms;
     final int termCount;
     final @Nullable BitSet wanted;
-    Slice term = new Slice();
-    Slice earlier = new Slice();
+    TermHead term;
+    TermHead earlier;
     int ordinal;
 
     Source(Segment segment, @Nullable BitSet wanted) {
       this.wanted = wanted;
       terms = segment.dictionary.reader();
+      term = terms.newHead();
+      earlier = terms.newHead();
       termCount = segment.termCount();
     }
 
@@ -38,11 +40,11 @@ final class TermUnion {
       if (ordinal < 0 || ordinal > termCount) {
         return ENDED;
       }
-      Slice next = earlier;
+      TermHead next = earlier;
       earlier = term;
       term = next;
       terms.read(ordinal, term);
-      return code(term, mismatch(term, earlier, 0));
+      return code(term, term.mismatch(earlier, 0));
     }
   }
 
@@ -56,6 +58,7 @@ final class TermUnion {
   /** Whether the term differs from the one before. */
   boolean isNew;
 
+  private final Slice longTerm = new Slice();
   private final Source[] sources;
   private final long[] codes;
 
@@ -80,7 +83,7 @@ final class TermUnion {
       return false;
     }
     segment = segment < 0 ? playAll(1) : replay(segment);
-    term = sources[segment].term;
+    term = sources[segment].term.whole(longTerm);
     ordinal = sources[segment].ordinal;
     isNew = codes[segment] != EQUAL;
     return codes[segment] != ENDED;
@@ -117,28 +120,17 @@ final class TermUnion {
     if (tied == EQUAL || tied == ENDED) {
       return one < other;
     }
-    Slice first = sources[one].term;
-    Slice second = sources[other].term;
-    int at = mismatch(first, second, Integer.MAX_VALUE - (int) (tied >>> Byte.SIZE));
-    boolean wins = at < 0 ? one < other : byteAt(first, at) < byteAt(second, at);
+    TermHead first = sources[one].term;
+    TermHead second = sources[other].term;
+    int at = first.mismatch(second, Integer.MAX_VALUE - (int) (tied >>> Byte.SIZE));
+    boolean wins = at < 0 ? one < other : first.byteAt(at) < second.byteAt(at);
     codes[wins ? other : one] = code(wins ? second : first, at);
     return wins;
   }
 
-  /** -1 past the end. */
-  private static int byteAt(Slice term, int at) {
-    return at < term.length() ? Byte.toUnsignedInt(term.array()[at]) : -1;
-  }
-
-  private static long code(Slice term, int mismatch) {
+  private static long code(TermHead term, int mismatch) {
     return mismatch < 0
         ? EQUAL
-        : (long) (Integer.MAX_VALUE - mismatch) << Byte.SIZE | byteAt(term, mismatch);
-  }
-
-  /** Where two terms that agree before some place first differ, or -1. */
-  private static int mismatch(Slice one, Slice other, int from) {
-    int at = Arrays.mismatch(one.array(), from, one.length(), other.array(), from, other.length());
-    return at < 0 ? at : from + at;
+        : (long) (Integer.MAX_VALUE - mismatch) << Byte.SIZE | term.byteAt(mismatch);
   }
 }

@@ -3,12 +3,15 @@ package dev.hindsight.operators.fragment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
+import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.ShardRun;
 import dev.hindsight.operators.TupleSet;
@@ -25,6 +28,12 @@ final class FragmentRun extends ShardRun {
   private static final int PAGE_BYTES = 1 << 20;
   private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
 
+  /** About what a fragment holds between pages besides its tables: its stack and its batches. */
+  private static final int WAITING_BYTES = 32 << 10;
+
+  /** A larger buffer is not kept between pages. */
+  private static final int MAX_KEPT_BYTES = 64 << 10;
+
   /** A page leaves after this long, even if empty, so that silence always means a stall. */
   private static final long PAGE_NANOS = 5_000_000;
 
@@ -36,12 +45,14 @@ final class FragmentRun extends ShardRun {
   private final Cursors cursors;
   private final Deadline deadline;
   private final @Nullable Footprint footprint;
-  private final Encoder body = Encoder.SPARES.borrow();
-  private final Slice slice = new Slice();
+  private Encoder body = Encoder.SPARES.borrow();
+  private Slice slice = new Slice();
   private TupleSet sentTerms = new TupleSet(1);
   private @Nullable TupleSet sentRows;
   private Demand demand;
   private int rows;
+  private boolean hasWaited;
+  private boolean hasWritten;
   private long pageStartNanos = System.nanoTime();
 
   private long announced;
@@ -58,6 +69,7 @@ final class FragmentRun extends ShardRun {
       Deadline deadline,
       @Nullable Footprint footprint,
       Cursors cursors,
+      MemoryAccount account,
       Demand first) {
     super(
         view,
@@ -67,7 +79,8 @@ final class FragmentRun extends ShardRun {
         nowMillis,
         fragment.items().length,
         BATCH_ROWS,
-        MEMORY_LIMIT_BYTES);
+        MEMORY_LIMIT_BYTES,
+        account);
     this.fragment = fragment;
     // The catalog's counts say nothing of a few graphs.
     expectedBytes = dataset.equals(Dataset.EVERYTHING) ? fragment.expectedBytes() : 0;
@@ -80,8 +93,7 @@ final class FragmentRun extends ShardRun {
   /** Runs to the end, or until the gateway loses interest. */
   void execute(Operator operator, Decoder keys) {
     try {
-      reserve(expectedBytes);
-      release(expectedBytes);
+      checkRoomFor(expectedBytes);
       Batch input = readKeys(keys);
       if (input.size() > 0) {
         operator.run(this, input, this::write);
@@ -89,10 +101,32 @@ final class FragmentRun extends ShardRun {
       byte[] page = takePage(0);
       Encoder.SPARES.giveBack(body);
       releaseStrangers();
+      releaseMemory();
       demand.reply().complete(page);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      releaseMemory();
       demand.reply().completeExceptionally(HindsightException.of(failure));
     }
+  }
+
+  @Override
+  protected long overheadBytes() {
+    return super.overheadBytes()
+        + body.array().length
+        + slice.array().length
+        + (sentRows == null ? 0 : JoinTable.bytes(fragment.outputs().length + 1, sentRows.size()))
+        + (hasWaited ? WAITING_BYTES : 0);
+  }
+
+  /**
+   * Large tables would only fill the next replica too. The gateway can spill, so it is told to do
+   * the work itself, unless it has had rows already.
+   */
+  @Override
+  protected HindsightException shortage() {
+    return !hasWritten && bytesHeld() > PAGE_BYTES
+        ? new HindsightException(ErrorCode.MEMORY_LIMIT, "other queries hold a replica's memory")
+        : super.shortage();
   }
 
   @Override
@@ -160,6 +194,7 @@ final class FragmentRun extends ShardRun {
     columns[0] =
         fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
     int[][] cell = new int[1][];
+    hasWritten = true;
     sentTerms.expect(batch.size() * outputs.length);
     for (int row = 0; row < batch.size(); row++) {
       if (row % WARMED == 0) {
@@ -199,6 +234,10 @@ final class FragmentRun extends ShardRun {
     int number = sentTerms.add(column, row);
     if (number == fresh) {
       read(id, slice);
+      if (slice.length() > MAX_KEPT_BYTES) {
+        // The page's buffer may double, and is copied into the reply.
+        checkRoomToGrow(3L * (body.size() + slice.length()));
+      }
       body.number(Page.NEW_TERM).slice(slice);
     } else {
       body.number((long) Page.FIRST_REFERENCE + number);
@@ -206,12 +245,18 @@ final class FragmentRun extends ShardRun {
   }
 
   private void turnPage() {
+    hasWaited = true;
+    reserve(0);
     CompletableFuture<Demand> next = new CompletableFuture<>();
     long cursor = cursors.park(next, deadline);
     demand.reply().complete(takePage(cursor));
     sentTerms = new TupleSet(1);
+    body = body.array().length > MAX_KEPT_BYTES ? new Encoder(4096) : body;
+    slice = slice.array().length > MAX_KEPT_BYTES ? new Slice() : slice;
     body.clear();
     rows = 0;
+    // It has only shrunk, so this cannot fail.
+    reserve(0);
     demand = Fiber.await(next);
     pageStartNanos = System.nanoTime();
   }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
@@ -32,6 +33,7 @@ public final class FragmentService implements Network.Handler {
   private record Compiled(Fragment fragment, Operator operator, int parameterCount, int bytes) {}
 
   private final ShardViews shards;
+  private final MemoryAccount account;
   private final Cursors cursors = new Cursors();
   private final Cache<Id, Compiled> compiled =
       Caffeine.newBuilder()
@@ -40,12 +42,17 @@ public final class FragmentService implements Network.Handler {
           .<Id, Compiled>weigher((_, entry) -> entry.bytes())
           .build();
 
-  private FragmentService(ShardViews shards) {
+  private FragmentService(ShardViews shards, MemoryAccount account) {
+    this.account = account;
     this.shards = shards;
   }
 
   public static FragmentService start(Network network, ShardViews shards) {
-    FragmentService service = new FragmentService(shards);
+    return start(network, shards, MemoryAccount.PROCESS);
+  }
+
+  public static FragmentService start(Network network, ShardViews shards, MemoryAccount account) {
+    FragmentService service = new FragmentService(shards, account);
     network.serve(Service.FRAGMENT, service);
     return service;
   }
@@ -102,6 +109,7 @@ public final class FragmentService implements Network.Handler {
                     deadline,
                     footprint,
                     cursors,
+                    account,
                     first);
 
             run.announcePast(header.quietEntries());

@@ -51,6 +51,11 @@ final class Chunk {
     return size > NUMBER_MASK || bytes.size() + (long) INDEX_BYTES_PER_RECORD * size > mostBytes;
   }
 
+  /** With the numbers that sorting takes. */
+  long bytesHeld() {
+    return bytes.array().length + (long) Long.BYTES * bounds.length;
+  }
+
   void clear() {
     bytes.clear();
     size = 0;

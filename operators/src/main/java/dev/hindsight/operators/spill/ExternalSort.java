@@ -2,6 +2,7 @@ package dev.hindsight.operators.spill;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class ExternalSort implements AutoCloseable {
 
   private final Path folder;
   private final long chunkBytes;
+  private final MemoryAccount.Holding memory;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("spill").factory());
   private CompletableFuture<List<byte[][]>> pending = CompletableFuture.completedFuture(List.of());
@@ -58,12 +60,19 @@ public final class ExternalSort implements AutoCloseable {
   private Chunk writing = new Chunk();
   private @Nullable Iterator<byte[][]> piece;
 
+  /** Of the chunk that is filling. */
+  private long longestRecord;
+
+  /** What the merge will hold for the chunks that were written. */
+  private long mergeBytes;
+
   // Only the sort's thread touches these.
   private final List<SpillFile.Reader> written = new ArrayList<>();
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
   private @Nullable SpillFile file;
 
-  public ExternalSort(Path folder, long chunkBytes) {
+  public ExternalSort(Path folder, long chunkBytes, MemoryAccount account) {
+    memory = account.open();
     this.folder = folder;
     this.chunkBytes = chunkBytes;
   }
@@ -71,7 +80,11 @@ public final class ExternalSort implements AutoCloseable {
   /** Adds a record. None may be added once {@link #next} has been called. */
   public void add(byte[]... record) {
     filling.add(record);
+    longestRecord = Math.max(longestRecord, bytes(record));
+    memory.resize(filling.bytesHeld() + writing.bytesHeld() + mergeBytes);
     if (filling.isFull(chunkBytes)) {
+      mergeBytes += SpillFile.bytesToRead(longestRecord);
+      longestRecord = 0;
       Chunk full = filling;
       start(
           () -> {
@@ -155,6 +168,7 @@ public final class ExternalSort implements AutoCloseable {
   /** Frees the file, once any task that is under way has ended. */
   @Override
   public void close() {
+    memory.close();
     pending = CompletableFuture.completedFuture(List.of());
     start(
         () -> {

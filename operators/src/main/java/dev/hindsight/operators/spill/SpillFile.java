@@ -50,6 +50,11 @@ final class SpillFile implements Closeable {
     file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
 
+  /** What a reader holds: a block, which ends with a whole record, and that record again. */
+  static long bytesToRead(long longestRecord) {
+    return BLOCK_BYTES + 2 * longestRecord;
+  }
+
   Reader write(Reader records) throws IOException {
     long usable = folder.toFile().getUsableSpace();
     if (size > usable / 3) {

@@ -3,6 +3,7 @@ package dev.hindsight.operators.spill;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.hindsight.core.MemoryAccount;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ class ExternalSortTest {
       records.add(record);
     }
 
-    try (ExternalSort sort = new ExternalSort(folder, chunkBytes)) {
+    try (ExternalSort sort = new ExternalSort(folder, chunkBytes, MemoryAccount.PROCESS)) {
       records.forEach(sort::add);
       records.sort((left, right) -> Arrays.compareUnsigned(left[0], right[0]));
       for (byte[][] expected : records) {

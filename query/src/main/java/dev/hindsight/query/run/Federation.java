@@ -1,15 +1,15 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What all runs of one gateway share.
  *
- * @param heldBytes the memory that large runs hold now
+ * @param memory the runs' share of the gateway's
  * @param scratch a folder for temporary files
  */
 record Federation(
@@ -18,5 +18,5 @@ record Federation(
     QueryEngine.Limits limits,
     Replicas replicas,
     KeyFilters filters,
-    AtomicLong heldBytes,
+    MemoryAccount memory,
     Path scratch) {}

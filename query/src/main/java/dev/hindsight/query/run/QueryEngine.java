@@ -1,6 +1,7 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,7 @@ public final class QueryEngine {
             8192,
             32_768,
             Runtime.getRuntime().maxMemory() / 4,
-            Runtime.getRuntime().maxMemory() / 3,
+            Runtime.getRuntime().maxMemory() / 2,
             TimeUnit.SECONDS.toNanos(30));
   }
 
@@ -78,7 +78,7 @@ public final class QueryEngine {
             limits,
             new Replicas(network),
             new KeyFilters(network),
-            new AtomicLong(),
+            MemoryAccount.PROCESS.share(limits.totalBytes()),
             scratch);
   }
 

@@ -3,8 +3,6 @@ package dev.hindsight.query.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
@@ -31,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryRun extends ShardRun implements AutoCloseable {
 
-  /** Memory below this is not worth counting against the gateway's total. */
-  private static final long SMALL_BYTES = 1 << 20;
+  /** The memory past which a run spills while the gateway's is short. */
+  private static final long CROWDED_SPILL_BYTES = 16 << 20;
 
   /** A result that streams forgets its terms each time that they take this much. */
   private static final long FORGET_BYTES = 8 << 20;
@@ -74,7 +72,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private double limitMicros;
 
   private int openCalls;
-  private long countedBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
   private boolean detoured;
@@ -104,7 +101,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         System.currentTimeMillis(),
         items,
         federation.limits().batchRows(),
-        federation.limits().queryBytes());
+        federation.limits().queryBytes(),
+        federation.memory());
     this.federation = federation;
     this.query = query;
     this.budget = budget;
@@ -175,22 +173,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   @Override
-  public void reserve(long bytes) {
-    super.reserve(bytes);
-    long change = bytesHeld() - countedBytes;
-    if (Math.abs(change) > SMALL_BYTES) {
-      countedBytes += change;
-      if (federation.heldBytes().addAndGet(change) > federation.limits().totalBytes()
-          && change > 0) {
-        throw new HindsightException(
-            ErrorCode.OVERLOADED, "other large queries hold the gateway's memory");
-      }
-    }
-  }
-
-  @Override
   protected long spillBytes() {
-    return federation.limits().spillBytes();
+    return Math.min(
+        federation.limits().spillBytes(),
+        federation.memory().isShort() ? CROWDED_SPILL_BYTES : Long.MAX_VALUE);
   }
 
   @Override
@@ -348,11 +334,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseMemory();
     calls.forEach(ShardCall::close);
     releaseStrangers();
     view().close();
-    if (countedBytes != 0) {
-      federation.heldBytes().addAndGet(-countedBytes);
-    }
   }
 }
