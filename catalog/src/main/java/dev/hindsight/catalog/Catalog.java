@@ -87,10 +87,16 @@ public final class Catalog {
     return layout.stores().stream().anyMatch(store -> emptiedVersion(store.id()) > earlier);
   }
 
-  /** Whether a record relies on a claim that has been given up since its write began. */
+  /** Whether a record relies on a claim, home or drop that has ended since its write began. */
   public boolean hasWithdrawn(CommitRecord record) {
     for (CommitRecord.GraphHome home : record.graphs()) {
-      if (home.isClaim() && emptiedVersion(home.store()) > record.id().begin()) {
+      if (home.isClaim() || home.graph().equals(CommitRecord.GraphHome.RELIED_ON)) {
+        if (emptiedVersion(home.store()) > record.id().begin()) {
+          return true;
+        }
+      } else if (home.graph().equals(CommitRecord.GraphHome.DROPPED)
+          && layout.shards().stream()
+              .anyMatch(shard -> shard.store() == home.store() && !shard.retired())) {
         return true;
       }
     }

@@ -47,6 +47,12 @@ public record CommitRecord(
     /** The record has all that its replicas hold, which overrules what the catalog had. */
     static final Term SURVEYED = Term.FALSE;
 
+    /** Its graphs were taken to be those that it had when the write began. */
+    static final Term RELIED_ON = Term.of(TermKind.INTEGER, "0");
+
+    /** It was taken to be dropped, so its graphs need no clearing. */
+    static final Term DROPPED = Term.of(TermKind.INTEGER, "1");
+
     static GraphHome of(GraphHomes.Claim claim) {
       return new GraphHome(Term.string(claim.prefix().toString()), claim.store());
     }

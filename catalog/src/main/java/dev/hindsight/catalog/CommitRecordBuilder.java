@@ -107,6 +107,18 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  /** Has the record refused if the store gives up graphs between the write's start and commit. */
+  public CommitRecordBuilder relyOnHomes(int store) {
+    graphs.add(new GraphHome(GraphHome.RELIED_ON, store));
+    return this;
+  }
+
+  /** Has the record refused unless the store is still dropped. */
+  public CommitRecordBuilder relyOnDrop(int store) {
+    graphs.add(new GraphHome(GraphHome.DROPPED, store));
+    return this;
+  }
+
   /** Notes that every graph of a store is cleared, without naming them. */
   public CommitRecordBuilder empty(int store) {
     graphs.add(new GraphHome(GraphHome.EMPTIED, store));

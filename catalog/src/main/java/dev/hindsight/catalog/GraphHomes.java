@@ -53,6 +53,11 @@ public final class GraphHomes {
     this.listedBytes = listedBytes;
   }
 
+  /** Whether a name is that of a store's own graph, which exists even while it is empty. */
+  public static boolean isOwn(Term graph) {
+    return RESERVED.covers(graph);
+  }
+
   /** A store's id, or {@link #NONE}. */
   public int home(Term graph) {
     Integer store = listed.get(graph);

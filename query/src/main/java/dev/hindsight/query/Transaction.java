@@ -21,6 +21,12 @@ public interface Transaction {
   Collection<Quad> inserted(
       @Nullable Term subject, @Nullable Term predicate, @Nullable Term object);
 
+  /** Those of them in one graph. */
+  Collection<Quad> insertedIn(Term graph);
+
+  /** Hears that the answer depends on which graphs there are. */
+  void readGraphNames();
+
   /**
    * Hears of each pattern that the answer depends on, in whatever store. Repeats are possible.
    *

@@ -152,6 +152,11 @@ public final class BulkLoad {
         .reduce(0, (a, b) -> a | b);
   }
 
+  /** The graphs that it adds to; of those under a claim, maybe not all. Ask at the same time. */
+  public List<Term> filledGraphs() {
+    return graphs.filled();
+  }
+
   /** A new feed of quads to delete. Deletes take effect before inserts. */
   public Feed deleter() {
     return new Feed(true);
@@ -336,8 +341,8 @@ public final class BulkLoad {
   /**
    * Like {@link #commit()}, but stops waiting for replicas once so much time has passed. The write
    * replaces the one that the load began with, and must give graphs the same homes. So its key can
-   * cover the content. If it has reads and fails as {@code CONFLICT}, the load stays open, to be
-   * committed again or aborted.
+   * cover the content. If it fails as {@link ReadsChanged}, the load stays open, to be committed
+   * again or aborted.
    */
   public CompletableFuture<Long> commit(Write last, long limitMillis) {
     long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
@@ -367,11 +372,11 @@ public final class BulkLoad {
                     workshop.waiters()))
         .whenComplete(
             (_, cause) -> {
-              ErrorCode code = cause == null ? null : HindsightException.of(cause).code();
-              if (code == ErrorCode.CONFLICT && last.reads() != null) {
+              HindsightException failed = cause == null ? null : HindsightException.of(cause);
+              if (failed instanceof ReadsChanged) {
                 ending.set(false);
               } else {
-                cleanUp(code != null && code != ErrorCode.WRITE_OUTCOME_UNKNOWN);
+                cleanUp(failed != null && failed.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN);
               }
             });
   }
@@ -394,7 +399,7 @@ public final class BulkLoad {
     declare(contents);
     return split -> {
       lanes.values().forEach(lane -> split.addSegments(lane.shard.id(), lane.deleting, lane.files));
-      split.describe(graphs::describe);
+      graphs.place(split);
       split.describe(contents::describe);
       homeless.forEach(split::requireHomeless);
       split.bulk();

@@ -151,9 +151,13 @@ public final class Committer {
         .submit(new Command.Recall(idempotencyKey))
         .thenCompose(
             outcome ->
-                outcome instanceof Outcome.Duplicate first
-                    ? confirm(first).thenApply(OptionalLong::of)
-                    : CompletableFuture.completedFuture(OptionalLong.empty()));
+                switch (outcome) {
+                  case Outcome.Duplicate first -> confirm(first).thenApply(OptionalLong::of);
+                  case Outcome.Refused(Outcome.Reason reason, String message)
+                      when reason == Outcome.Reason.INVALID ->
+                      throw new HindsightException(ErrorCode.BAD_REQUEST, message);
+                  default -> CompletableFuture.completedFuture(OptionalLong.empty());
+                });
   }
 
   /** The gateway of the first try may have died before it could confirm it. */
@@ -281,7 +285,8 @@ public final class Committer {
 
         admit(catalog.layout(), split.stores());
       } catch (RuntimeException failure) {
-        if (!fresh && HindsightException.of(failure).code() == ErrorCode.UNKNOWN_STORE) {
+        // Whatever an old catalog has against the write may no longer hold.
+        if (!fresh && HindsightException.of(failure).code() != ErrorCode.OVERLOADED) {
           refresh();
         } else {
           giveUp(failure);
@@ -406,7 +411,7 @@ public final class Committer {
         case Outcome.Refused(Outcome.Reason reason, String message) -> {
           round.discard();
           switch (reason) {
-            case READ_CHANGED -> giveUp(new HindsightException(ErrorCode.CONFLICT, message));
+            case READ_CHANGED -> giveUp(new ReadsChanged(message));
             case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
             default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
           }

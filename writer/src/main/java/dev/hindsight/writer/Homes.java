@@ -6,7 +6,6 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.TermKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -22,7 +21,7 @@ final class Homes {
   /** Fails as {@code UNKNOWN_STORE} or {@code CONFLICT} if the catalog contradicts the write. */
   Homes(Catalog catalog, Write write) {
     this.catalog = catalog;
-    String name = write.newGraphStore();
+    String name = write.stores().named();
     newGraphStore = name == null ? 0 : storeNamed(name);
     namesStore = name != null;
     write.homes().forEach(this::assign);
@@ -34,12 +33,12 @@ final class Homes {
     if (home == NONE) {
       requireUnreserved(graph);
     } else if (home != store) {
-      throw elsewhere(graph, home, store);
+      throw elsewhere(graph, home, store, "");
     }
     assigned.put(graph, store);
   }
 
-  private HindsightException elsewhere(Term graph, int home, int wanted) {
+  private HindsightException elsewhere(Term graph, int home, int wanted, String advice) {
     GraphHomes.Claim claim = catalog.homes().claimOn(graph);
     return new HindsightException(
         ErrorCode.CONFLICT,
@@ -49,7 +48,7 @@ final class Homes {
                 catalog.layout().store(home).name(),
                 catalog.layout().store(wanted).name(),
                 claim == null
-                    ? ""
+                    ? advice
                     : ", as do all new graphs whose names begin with " + claim.prefix()));
   }
 
@@ -63,12 +62,38 @@ final class Homes {
     return home == NONE ? assigned.getOrDefault(graph, NONE) : home;
   }
 
+  /** The same for a graph that the write removes from, which must be of the store that it names. */
+  int forRemoval(Term graph) {
+    int home = existing(graph);
+    if (isForeign(home)) {
+      throw elsewhere(graph, home, newGraphStore, "; to remove from it, name no store");
+    }
+    return home;
+  }
+
+  /**
+   * Where a graph's new quads go. They must not reach other readers than those of a store that is
+   * named, unless the write says that it means this graph of another.
+   */
   int forInsert(Term graph) {
+    int home = likelyForInsert(graph);
+    if (isForeign(home) && !assigned.containsKey(graph) && !GraphHomes.isOwn(graph)) {
+      throw elsewhere(
+          graph, home, newGraphStore, "; a name keeps its store when its graph is dropped");
+    }
+    return home;
+  }
+
+  private boolean isForeign(int home) {
+    return namesStore && home != NONE && home != newGraphStore;
+  }
+
+  /** The same for a load under way, which says only at its commit which graphs it means. */
+  int likelyForInsert(Term graph) {
     int home = existing(graph);
     if (home != NONE) {
-      // It may be a new graph, which must not go to other readers than those of the named store.
-      if (namesStore && home != newGraphStore && catalog.homes().claimOn(graph) != null) {
-        throw elsewhere(graph, home, newGraphStore);
+      if (isForeign(home) && catalog.homes().claimOn(graph) != null) {
+        throw elsewhere(graph, home, newGraphStore, "");
       }
       return home;
     }
@@ -92,7 +117,7 @@ final class Homes {
 
   /** A store's own graph always has a home, so one without is a misspelt store. */
   private void requireUnreserved(Term graph) {
-    if (graph.kind() == TermKind.IRI && graph.text().startsWith(Store.GRAPH_PREFIX)) {
+    if (GraphHomes.isOwn(graph)) {
       storeNamed(graph.text().substring(Store.GRAPH_PREFIX.length()));
     }
   }

@@ -8,7 +8,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -23,6 +25,9 @@ final class LoadGraphs {
 
   /** With their stores. Those under a claim are here only while the load has few. */
   private final Map<Term, Integer> names = new HashMap<>();
+
+  /** Those of them that the load only deletes from. */
+  private final Set<Term> unfilled = new HashSet<>();
 
   private final Set<GraphHomes.Claim> relied = new HashSet<>();
   private Catalog catalog;
@@ -43,7 +48,7 @@ final class LoadGraphs {
 
   /** The store for a graph's quads, or {@link Homes#NONE} if they are deleted and it has none. */
   synchronized int enter(Term graph, boolean deleting) {
-    int store = deleting ? homes.existing(graph) : homes.forInsert(graph);
+    int store = deleting ? homes.forRemoval(graph) : homes.likelyForInsert(graph);
     if (store == Homes.NONE) {
       return store;
     }
@@ -52,9 +57,14 @@ final class LoadGraphs {
       relied.add(claim);
       complete = false;
     } else if (names.putIfAbsent(graph, store) == null) {
+      if (deleting) {
+        unfilled.add(graph);
+      }
       nameBytes += Catalog.bytes(graph);
       countIfNew(graph);
       makeRoomIfShort();
+    } else if (!deleting) {
+      unfilled.remove(graph);
     }
     return store;
   }
@@ -117,8 +127,25 @@ final class LoadGraphs {
     return complete;
   }
 
-  /** Makes the claims again, since the load itself may empty their store. */
-  synchronized void describe(Catalog now, CommitRecordBuilder record) {
+  /** The graphs that get quads, but for those of a large load that lie under a claim. */
+  synchronized List<Term> filled() {
+    return names.keySet().stream().filter(graph -> !unfilled.contains(graph)).toList();
+  }
+
+  /** Checks that each graph's quads have gone where the write, as it is now split, puts them. */
+  synchronized void place(SplitWrite split) {
+    for (Term graph : filled()) {
+      if (!Objects.equals(names.get(graph), split.homeForInsert(graph))) {
+        throw new HindsightException(
+            ErrorCode.CONFLICT,
+            "graph %s got another home during the load; load again".formatted(graph));
+      }
+    }
+    split.describe(this::renewClaims);
+  }
+
+  /** The load itself may empty their store. */
+  private void renewClaims(Catalog now, CommitRecordBuilder record) {
     for (GraphHomes.Claim claim : relied) {
       if (now.emptiedVersion(claim.store()) > beganVersion) {
         throw new HindsightException(

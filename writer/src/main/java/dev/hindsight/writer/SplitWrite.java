@@ -3,6 +3,7 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
@@ -26,12 +27,13 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A write as one batch per shard and a record for the ledger, under one catalog. */
+/**
+ * A write as one batch per shard and a record for the ledger, under one catalog. That may be an old
+ * one, so the record also tells the ledger all that was taken from it: each graph's home, the
+ * graphs with none, and the stores that were dropped.
+ */
 final class SplitWrite {
   private static final int MOST_COUNTS_RESET = 2000;
-
-  /** Emptying a store of so many triples is a bulk write. */
-  private static final int LEAST_BULK_TRIPLES = 2000;
 
   /** Every busy gateway receives what a record carries. Copies fetch a larger write's quads. */
   private static final int MOST_CARRIED_BYTES = 64 << 10;
@@ -68,6 +70,8 @@ final class SplitWrite {
 
   private final Catalog catalog;
   private final Layout layout;
+  private final Homes homes;
+  private final Write.Stores stores;
   private final boolean conditional;
   private final String idempotencyKey;
   private final CommitRecordBuilder record = CommitRecord.builder();
@@ -79,13 +83,14 @@ final class SplitWrite {
     layout = catalog.layout();
     conditional = write.reads() != null;
     idempotencyKey = write.idempotencyKey();
-    Homes homes = new Homes(catalog, write);
-    homes.assigned().forEach(record::graph);
+    homes = new Homes(catalog, write);
+    stores = write.stores();
+    homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
     long clearedStores = 0;
     boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
     for (Term graph : cleared) {
-      int store = homes.existing(graph);
+      int store = relyOn(graph, homes.forRemoval(graph));
       if (store == Homes.NONE) {
         homeless.add(graph);
       } else {
@@ -100,6 +105,12 @@ final class SplitWrite {
     }
     for (long rest = clearedStores | write.emptiedStores(); rest != 0; rest &= rest - 1) {
       Store store = layout.store(Long.numberOfTrailingZeros(rest));
+      if (layout.shardsOf(store.id()).isEmpty()) {
+        record.relyOnDrop(store.id());
+      }
+      if ((stores.bulk() & store.mask()) != 0) {
+        bulk(store.id());
+      }
       if ((write.emptiedStores() & store.mask()) != 0) {
         record.empty(store.id());
         layout
@@ -114,7 +125,7 @@ final class SplitWrite {
       }
     }
     for (Quad quad : write.deletes()) {
-      int store = homes.existing(quad.graph());
+      int store = relyOn(quad.graph(), homes.forRemoval(quad.graph()));
       if (store == Homes.NONE) {
         homeless.add(quad.graph());
       } else {
@@ -126,10 +137,52 @@ final class SplitWrite {
       }
     }
     for (Quad quad : write.inserts()) {
-      Shard shard = layout.shardFor(homes.forInsert(quad.graph()), quad.subject().hash());
+      Shard shard = layout.shardFor(homeForInsert(quad.graph()), quad.subject().hash());
       record.insert(shard, quad);
       draft(shard).inserts.add(quad);
     }
+    if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS) {
+      markLargeChanges();
+    }
+  }
+
+  /** Notes that a graph is taken to live in a store, and returns that. */
+  private int relyOn(Term graph, int store) {
+    if (store != Homes.NONE && !GraphHomes.isOwn(graph)) {
+      record.relyOnHomes(store);
+    }
+    return store;
+  }
+
+  /** The store for a graph's new quads. If the write empties that, the graph's prefix stays its. */
+  int homeForInsert(Term graph) {
+    int store = relyOn(graph, homes.forInsert(graph));
+    GraphHomes.Claim claim =
+        (stores.emptied() >>> store & 1) == 0 ? null : catalog.homes().claimOn(graph);
+    if (claim != null) {
+      record.claim(claim);
+    }
+    return store;
+  }
+
+  private int allowed(int store) {
+    if ((stores.allowed() >>> store & 1) == 0) {
+      throw new HindsightException(
+          ErrorCode.FORBIDDEN, "the token lacks the right to write to a graph of the request");
+    }
+    return store;
+  }
+
+  private void markLargeChanges() {
+    Map<Integer, Integer> quads = new TreeMap<>();
+    drafts.forEach(
+        (shard, draft) ->
+            quads.merge(
+                layout.shard(shard).store(),
+                draft.deletes.size() + draft.inserts.size(),
+                Integer::sum));
+    quads.values().removeIf(count -> count < Write.LEAST_BULK_QUADS);
+    quads.keySet().forEach(this::bulk);
   }
 
   private boolean isAllCleared(Store store, Set<Term> cleared) {
@@ -149,7 +202,7 @@ final class SplitWrite {
             .limit(MOST_COUNTS_RESET)
             .toList();
     counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
-    if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= LEAST_BULK_TRIPLES) {
+    if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= Write.LEAST_BULK_QUADS) {
       bulk(store);
     }
   }
@@ -243,11 +296,11 @@ final class SplitWrite {
 
   /** The mask of the stores that the write touches. */
   long stores() {
-    long stores = 0;
+    long touched = 0;
     for (int shard : drafts.keySet()) {
-      stores |= 1L << layout.shard(shard).store();
+      touched |= 1L << layout.shard(shard).store();
     }
-    return stores;
+    return touched;
   }
 
   CommitRecord record(WriteId id) {
@@ -255,6 +308,7 @@ final class SplitWrite {
   }
 
   private Draft draft(Shard shard) {
+    allowed(shard.store());
     record.shard(shard.id());
     return drafts.computeIfAbsent(shard.id(), _ -> new Draft());
   }

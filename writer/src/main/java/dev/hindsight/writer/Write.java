@@ -11,69 +11,78 @@ import org.jspecify.annotations.Nullable;
  * One atomic write: graphs are cleared, then quads deleted, then quads inserted. Each quad goes to
  * its graph's home store. Start from {@link #of} or {@link #EMPTY}.
  *
- * @param emptiedStores the mask of stores whose graphs are all cleared, without being named
  * @param homes graphs to assign, by store name; one that lives elsewhere is a {@code CONFLICT}
- * @param newGraphStore the home of other graphs that have none yet; null for the default store
- * @param reads what must be unchanged since it was read, or the write fails as {@code CONFLICT}
+ * @param reads what must be unchanged since it was read, or the write fails as {@link ReadsChanged}
  * @param idempotencyKey the client's, or the empty string
  */
 public record Write(
     List<Term> clearedGraphs,
-    long emptiedStores,
     List<Quad> deletes,
     List<Quad> inserts,
     Map<Term, String> homes,
-    @Nullable String newGraphStore,
+    Stores stores,
     @Nullable ReadSet reads,
     String idempotencyKey) {
   public static final Write EMPTY = of(List.of(), List.of(), List.of());
 
+  /** A write that adds or removes so many quads of a store is a bulk write. */
+  public static final int LEAST_BULK_QUADS = 2000;
+
+  /**
+   * What a write says of whole stores.
+   *
+   * @param named the home of new graphs; null for the default store. If one is named, it is a
+   *     {@code CONFLICT} to remove from another, or to add to another's graph that is neither that
+   *     store's own nor among the write's homes
+   * @param emptied the mask of those whose graphs are all cleared, without being named
+   * @param bulk the mask of those in which the cleared graphs are large
+   * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
+   */
+  public record Stores(@Nullable String named, long emptied, long bulk, long allowed) {}
+
   public static Write of(List<Term> clearedGraphs, List<Quad> deletes, List<Quad> inserts) {
-    return new Write(clearedGraphs, 0, deletes, inserts, Map.of(), null, null, "");
+    return new Write(
+        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1), null, "");
   }
 
-  public Write emptying(long stores) {
-    return new Write(
-        clearedGraphs, stores, deletes, inserts, homes, newGraphStore, reads, idempotencyKey);
+  public long emptiedStores() {
+    return stores.emptied;
   }
 
-  public Write withHomes(Map<Term, String> assigned) {
-    return new Write(
-        clearedGraphs,
-        emptiedStores,
-        deletes,
-        inserts,
-        assigned,
-        newGraphStore,
-        reads,
-        idempotencyKey);
+  public Write emptying(long mask) {
+    return with(new Stores(stores.named, mask, stores.bulk, stores.allowed));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return new Write(
-        clearedGraphs, emptiedStores, deletes, inserts, homes, store, reads, idempotencyKey);
+    return with(new Stores(store, stores.emptied, stores.bulk, stores.allowed));
+  }
+
+  public Write bulkIn(long mask) {
+    return with(new Stores(stores.named, stores.emptied, mask, stores.allowed));
+  }
+
+  public Write allowedIn(long mask) {
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, mask));
+  }
+
+  private Write with(Stores other) {
+    return new Write(clearedGraphs, deletes, inserts, homes, other, reads, idempotencyKey);
+  }
+
+  public Write withHomes(Map<Term, String> assigned) {
+    return new Write(clearedGraphs, deletes, inserts, assigned, stores, reads, idempotencyKey);
   }
 
   public Write withReads(@Nullable ReadSet read) {
-    return new Write(
-        clearedGraphs, emptiedStores, deletes, inserts, homes, newGraphStore, read, idempotencyKey);
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, read, idempotencyKey);
   }
 
   public Write withIdempotencyKey(String key) {
-    return new Write(
-        clearedGraphs, emptiedStores, deletes, inserts, homes, newGraphStore, reads, key);
+    return new Write(clearedGraphs, deletes, inserts, homes, stores, reads, key);
   }
 
   public Write withoutQuads() {
-    return new Write(
-        clearedGraphs,
-        emptiedStores,
-        List.of(),
-        List.of(),
-        homes,
-        newGraphStore,
-        reads,
-        idempotencyKey);
+    return new Write(clearedGraphs, List.of(), List.of(), homes, stores, reads, idempotencyKey);
   }
 
   /** The size of the terms of all quads. */

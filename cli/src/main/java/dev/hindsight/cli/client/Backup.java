@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -88,17 +90,27 @@ record Backup(
   /** What {@code /stores} says of one store, or for null of all, by name. */
   static Map<String, JsonNode> stores(GatewayClient client, @Nullable String only)
       throws IOException {
-    JsonNode listing = client.json(client.request("/stores"));
+    return stores(client.json(client.request("/stores")), only);
+  }
+
+  /** The same from its answer. */
+  static Map<String, JsonNode> stores(JsonNode listing, @Nullable String only) {
     Usage.require(
         only != null || listing.path("all").asBoolean(),
         "the token must be able to read every store");
-    Map<String, JsonNode> stores = new LinkedHashMap<>();
-    listing.path("stores").forEach(store -> stores.put(store.path("name").asText(), store));
+    Map<String, JsonNode> stores = readable(listing);
     if (only != null) {
       Usage.require(
           stores.containsKey(only), "there is no store " + only + " that the token may read");
       stores.keySet().retainAll(Set.of(only));
     }
+    return stores;
+  }
+
+  /** Those that the token may read. */
+  static Map<String, JsonNode> readable(JsonNode listing) {
+    Map<String, JsonNode> stores = new LinkedHashMap<>();
+    listing.path("stores").forEach(store -> stores.put(store.path("name").asText(), store));
     return stores;
   }
 
@@ -121,20 +133,27 @@ record Backup(
     return new Backup(prefixes.isEmpty() ? 1 : FORMAT, version, bytes, graphs, prefixes);
   }
 
-  /** Tells the graphs of a store, by their names as they stand in this manifest. */
-  Predicate<String> graphsOf(String store) {
-    Map<String, Boolean> listed = new HashMap<>();
-    graphs.forEach((home, names) -> names.forEach(name -> listed.put(name, home.equals(store))));
-    List<String> own = prefixes.getOrDefault(store, List.of());
+  /** Tells the store of a graph, by its name as it stands in this manifest; null for none. */
+  Function<String, @Nullable String> homes() {
+    Map<String, String> listed = new HashMap<>();
+    graphs.forEach((home, names) -> names.forEach(name -> listed.put(name, home)));
+    // No two prefixes overlap, so only the nearest before a name may cover it.
+    NavigableMap<String, String> claims = new TreeMap<>();
+    prefixes.forEach((home, starts) -> starts.forEach(start -> claims.put(start, home)));
     return graph -> {
-      Boolean known = listed.get(graph);
-      return known != null
-          ? known
-          : own.stream()
-              .anyMatch(
-                  prefix ->
-                      graph.startsWith(prefix)
-                          && graph.startsWith("_:") == prefix.startsWith("_:"));
+      String home = listed.get(graph);
+      if (home != null) {
+        return home;
+      }
+      Map.Entry<String, String> claim = claims.floorEntry(graph);
+      if (claim != null && covers(claim.getKey(), graph)) {
+        return claim.getValue();
+      }
+      return covers("", graph) ? claims.get("") : null;
     };
+  }
+
+  static boolean covers(String prefix, String graph) {
+    return graph.startsWith(prefix) && graph.startsWith("_:") == prefix.startsWith("_:");
   }
 }

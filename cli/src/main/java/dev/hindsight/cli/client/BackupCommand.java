@@ -96,8 +96,13 @@ public final class BackupCommand implements Callable<Integer> {
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
     }
-    // A later list covers every graph in the data, unless a store has given up its prefixes.
-    Map<String, JsonNode> stores = Backup.stores(client, store);
+    // A later list covers every graph in the data, unless a store has left it or given up its
+    // prefixes.
+    JsonNode listing = client.json(client.request("/stores"));
+    Map<String, JsonNode> stores = Backup.stores(listing, store);
+    if (store == null && listing.path("lastDrop").asLong() > body.version()) {
+      throw new HindsightException(ErrorCode.NOT_READY, "a store was dropped during the backup");
+    }
     if (stores.values().stream().anyMatch(each -> each.path("emptied").asLong() > body.version())) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
     }

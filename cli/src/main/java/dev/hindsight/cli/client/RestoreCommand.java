@@ -1,7 +1,6 @@
 package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.node.config.Usage;
@@ -11,16 +10,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +30,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Load a backup, whole or not at all, into an empty cluster that has its stores, or in place of one store.")
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int UPDATE_CHARACTERS = 128 << 10;
   private static final String HAS_DATA = "ASK { ?s ?p ?o }";
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
@@ -65,28 +59,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 .required("boolean")
                 .asBoolean(),
             "the cluster is not empty; --store replaces one store");
-        for (Map.Entry<String, List<String>> each : backup.graphs().entrySet()) {
-          Set<String> homeless = new LinkedHashSet<>(each.getValue());
-          Backup.texts(requireNonNull(present.get(each.getKey())).path("graphs"))
-              .forEach(homeless::remove);
-          place(client, each.getKey(), homeless, progress);
-        }
-        // Only now, since listed graphs may lie under another store's prefix.
-        for (Map.Entry<String, List<String>> each : backup.prefixes().entrySet()) {
-          for (String prefix : each.getValue()) {
-            client.json(
-                client
-                    .request("/claim", "store", each.getKey(), "prefix", prefix)
-                    .POST(HttpRequest.BodyPublishers.noBody()));
-          }
-        }
       } else {
         Usage.require(backup.graphs().containsKey(store), "the backup has no store " + store);
       }
-      Path data =
-          store == null || backup.graphs().size() == 1
-              ? folder.resolve(Backup.DATA)
-              : extract(backup.graphsOf(store));
+      RestoredHomes homes = new RestoredHomes(backup, client, store, progress);
+      Path data = select(homes, store != null && backup.graphs().size() > 1);
+      homes.give();
       long bytes = Files.size(data);
       AtomicLong sent = new AtomicLong();
       Upload upload =
@@ -118,57 +96,35 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Copies the quads of some graphs into a temporary file. */
-  private Path extract(Predicate<String> graphs) throws IOException {
-    Path file = Files.createTempFile("hindsight-", "-" + Backup.DATA);
-    file.toFile().deleteOnExit();
+  /**
+   * Reads the name of every quad's graph, and gives the file to load.
+   *
+   * @param some whether that is a temporary one, with only the quads that are restored
+   */
+  private Path select(RestoredHomes homes, boolean some) throws IOException {
+    Path whole = folder.resolve(Backup.DATA);
+    Path file = some ? Files.createTempFile("hindsight-", "-" + Backup.DATA) : whole;
+    if (some) {
+      file.toFile().deleteOnExit();
+    }
     try (BufferedReader in =
             new BufferedReader(
-                new InputStreamReader(
-                    new GZIPInputStream(Files.newInputStream(folder.resolve(Backup.DATA))),
-                    UTF_8));
+                new InputStreamReader(new GZIPInputStream(Files.newInputStream(whole)), UTF_8));
         Writer out =
-            new BufferedWriter(
-                new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8))) {
+            some
+                ? new BufferedWriter(
+                    new OutputStreamWriter(
+                        new GZIPOutputStream(Files.newOutputStream(file)), UTF_8))
+                : Writer.nullWriter()) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         // A backup's lines end in their graph, and no graph's name holds a space.
         int end = line.length() - " .".length();
         String graph = line.substring(line.lastIndexOf(' ', end - 1) + 1, end);
-        if (graphs.test(graph.startsWith("<") ? graph.substring(1, graph.length() - 1) : graph)) {
+        if (homes.takes(graph.startsWith("<") ? graph.substring(1, graph.length() - 1) : graph)) {
           out.append(line).append('\n');
         }
       }
     }
     return file;
-  }
-
-  /** Gives graphs their home, many in each request. */
-  private static void place(
-      GatewayClient client, String store, Set<String> graphs, Progress progress)
-      throws IOException {
-    StringBuilder update = new StringBuilder();
-    int placed = 0;
-    for (String graph : graphs) {
-      if (graph.startsWith("_:")) {
-        client.json(
-            client
-                .request(
-                    "/load", "store", store, "graph", graph, "format", "nt", "keep-labels", true)
-                .POST(HttpRequest.BodyPublishers.noBody()));
-      } else {
-        update.append("CREATE SILENT GRAPH <").append(graph).append(">;\n");
-      }
-      int done = ++placed;
-      if (update.length() >= UPDATE_CHARACTERS || (done == graphs.size() && !update.isEmpty())) {
-        client.json(
-            client
-                .request("/update", "store", store)
-                .header("Content-Type", "application/sparql-update")
-                .POST(HttpRequest.BodyPublishers.ofString(update.toString())));
-        update.setLength(0);
-      }
-      progress.show(
-          () -> "Placed %,d of the %,d graphs of %s".formatted(done, graphs.size(), store));
-    }
   }
 }

@@ -68,6 +68,30 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
     return !found.isEmpty();
   }
 
+  public @Nullable Quad anyQuad(Term graph) {
+    List<Quad> found = new ArrayList<>();
+    select(
+        Queries.parse("SELECT ?s ?p ?o { ?s ?p ?o } LIMIT 1", null),
+        only(graph),
+        row -> found.add(quad(row, graph)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** A solution of {@link #allTriples}, in a graph. */
+  public static Quad quad(@Nullable Term[] row, Term graph) {
+    return new Quad(requireNonNull(row[0]), requireNonNull(row[1]), requireNonNull(row[2]), graph);
+  }
+
+  /** Whether some graphs together hold so many quads. */
+  public boolean holdAtLeast(List<Term> graphs, int quads) {
+    List<Boolean> found = new ArrayList<>();
+    select(
+        Queries.parse("SELECT ?g { GRAPH ?g { ?s ?p ?o } } LIMIT " + quads, null),
+        new Dataset(List.of(), graphs),
+        _ -> found.add(true));
+    return found.size() >= quads;
+  }
+
   /** The triples of some subjects, which may be blank nodes. */
   public void triplesOf(List<Term> subjects, Dataset dataset, Rows triples) {
     queriesAbout(subjects, query -> select(query, dataset, triples));

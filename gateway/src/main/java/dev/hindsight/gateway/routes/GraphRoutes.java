@@ -25,9 +25,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
-import dev.hindsight.writer.Write;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -67,7 +65,9 @@ final class GraphRoutes {
         !replacing
             ? UploadedFiles.Mode.ADD
             : oneGraph ? UploadedFiles.Mode.REPLACE_GRAPH : UploadedFiles.Mode.REPLACE_STORE;
-    exchange.response().json(200, UploadedFiles.run(call, commits, graph, mode, null));
+    exchange
+        .response()
+        .json(200, UploadedFiles.run(call, commits, graph, mode, null, false).report());
   }
 
   static void rollback(Call call) {
@@ -80,7 +80,7 @@ final class GraphRoutes {
           ErrorCode.BAD_REQUEST, "a rollback takes store=NAME and to=VERSION");
     }
     Commits commits = beginUpload(call, WriteKind.ROLLBACK);
-    long version = commits.unlessRepeated(() -> Rollback.run(call, commits, Long.parseLong(to)));
+    long version = Rollback.run(call, commits, Long.parseLong(to));
     exchange.response().json(200, Map.of("version", version));
   }
 
@@ -235,23 +235,8 @@ final class GraphRoutes {
     call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
     Commits commits = new Commits(call, () -> Commits.outlineOf(exchange));
     Term graph = requiredGraph(call);
-    long version =
-        call.carryThrough(
-            () ->
-                commits.unlessRepeated(
-                    () -> {
-                      requireExisting(call, graph);
-                      requireInNamedStore(call, graph, commits.store());
-                      return commits.commit(Write.of(List.of(graph), List.of(), List.of()));
-                    }));
+    long version = call.carryThrough(() -> commits.drop(graph));
     exchange.response().json(200, Map.of("version", version));
-  }
-
-  private static void requireInNamedStore(Call call, Term graph, Store store) {
-    if (call.parameters().one("store") != null && call.catalog().home(graph) != store.id()) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT, "graph " + graph + " does not live in store " + store.name());
-    }
   }
 
   private void upload(Call call) {
@@ -260,24 +245,21 @@ final class GraphRoutes {
     Commits commits = beginUpload(call, replacing ? WriteKind.REPLACE_GRAPH : WriteKind.ADD_FILES);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
     Syntax syntax = Syntax.named(exchange.mediaType());
+    boolean deleting = call.parameters().flag("delete");
     if (graph == null && (syntax == Syntax.N_QUADS || syntax == Syntax.TRIG)) {
       graph = commits.store().graph();
+    } else if (graph == null && deleting) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "delete=true needs a graph; name one with ?graph=IRI, ?store=NAME or ?default");
     } else if (graph == null) {
       graph = TermRules.iri(graphBase + "/data/" + commits.newName());
       exchange.response().header(HttpHeaderNames.LOCATION, graph.text());
     }
-    int status = exists(call, graph) ? 200 : 201;
     String base = graph.text().startsWith("http") ? graph.text() : null;
-    exchange
-        .response()
-        .json(
-            status,
-            UploadedFiles.run(
-                call,
-                commits,
-                graph,
-                replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD,
-                base));
+    UploadedFiles.Mode mode = replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD;
+    UploadedFiles.Result result = UploadedFiles.run(call, commits, graph, mode, base, !deleting);
+    exchange.response().json(result.created() ? 201 : 200, result.report());
   }
 
   private static Commits beginUpload(Call call, WriteKind kind) {

@@ -188,6 +188,12 @@ public final class Readiness {
                 catalog.version(),
                 "all",
                 rights.read() == Rights.ALL,
+                "lastDrop",
+                catalog.layout().shards().stream()
+                    .filter(shard -> shard.isDropped() && rights.canRead(shard.store()))
+                    .mapToLong(shard -> catalog.lastCommit(shard.id()))
+                    .max()
+                    .orElse(0),
                 "stores",
                 stores));
   }

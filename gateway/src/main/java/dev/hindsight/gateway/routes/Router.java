@@ -117,7 +117,7 @@ public final class Router implements Consumer<Exchange> {
 
   private void dispatch(Route route, Call call) {
     if (route.administers(call.exchange())) {
-      WriteKind.ADMINISTRATION.check(call.exchange());
+      WriteKind.administering(route, call.exchange()).check(call.exchange());
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

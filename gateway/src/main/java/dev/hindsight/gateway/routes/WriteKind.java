@@ -20,7 +20,10 @@ enum WriteKind {
   CLAIM("store prefix"),
   REPLACE_GRAPH("graph store default format name base skip-bad keep-labels"),
   DELETE_GRAPH("graph store default"),
-  ADMINISTRATION("plan seconds keep-made");
+  PIN("plan"),
+  SEARCH_FOR_REGRET("seconds"),
+  REVOKE("keep-made"),
+  OTHER_ADMINISTRATION("");
 
   private static final List<String> CONDITIONS =
       List.of(
@@ -34,7 +37,19 @@ enum WriteKind {
   private final List<String> parameters;
 
   WriteKind(String own) {
-    parameters = List.of((own + " timeout planner cache copies").split(" "));
+    parameters = List.of((own + " timeout planner cache copies").strip().split(" "));
+  }
+
+  /** That of a request that {@linkplain Route#administers administers}. */
+  static WriteKind administering(Route route, Exchange exchange) {
+    List<String> path = Route.segments(exchange, Integer.MAX_VALUE);
+    if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("pin")) {
+      return PIN;
+    }
+    if (route == Route.SHAPES && path.equals(List.of("regret"))) {
+      return SEARCH_FOR_REGRET;
+    }
+    return route == Route.TOKENS && !path.isEmpty() ? REVOKE : OTHER_ADMINISTRATION;
   }
 
   /** Refuses a parameter or a condition that this write would not heed. */

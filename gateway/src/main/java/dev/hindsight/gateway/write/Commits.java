@@ -7,7 +7,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -18,6 +17,7 @@ import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.admission.CommitDelay;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class Commits {
   private static final long GRACE_MILLIS = 3_000;
   private static final long UNDECIDED = -1;
-  private static final int REPLACE_ATTEMPTS = 6;
 
   private static final int MAX_KEY_CHARACTERS = 1024;
 
@@ -122,7 +121,7 @@ public final class Commits {
    * Runs a write and returns its version. If it fails because it has been applied already, as a
    * second MOVE would, the first one's version stands.
    */
-  public long unlessRepeated(LongSupplier write) {
+  long unlessRepeated(LongSupplier write) {
     try {
       return write.getAsLong();
     } catch (HindsightException failure) {
@@ -144,31 +143,71 @@ public final class Commits {
     return write.withNewGraphStore(named).withIdempotencyKey(key);
   }
 
-  /**
-   * Checks the caller's right to each graph. Unlisted ones are tied to the store that was checked,
-   * in case another write gives them a home first.
-   */
+  /** Refuses by name a graph that the caller may not write. The writer checks once more. */
   private Write authorize(Write write, Supplier<Stream<Term>> graphs) {
     Rights rights = call.rights();
     if (rights.write() == Rights.ALL) {
       return write;
     }
     requireWritable(write.emptiedStores());
-    Map<Term, String> homes = new HashMap<>(write.homes());
     Set<Term> checked = new HashSet<>();
     for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.breathe()) {
       Term graph = each.next();
-      if (!checked.add(graph)) {
-        continue;
-      }
-      rights.requireWrite(call.catalog(), graph, store);
-      GraphHomes known = call.catalog().homes();
-      if (!known.listed().containsKey(graph)) {
-        int home = known.home(graph);
-        homes.putIfAbsent(graph, (home < 0 ? store : call.catalog().layout().store(home)).name());
+      if (checked.add(graph)) {
+        rights.requireWrite(call.catalog(), graph, store);
       }
     }
-    return write.withHomes(homes);
+    return write.allowedIn(rights.write());
+  }
+
+  /**
+   * Adds all that the write has read. A write that names a store may still add to a graph that
+   * exists in another, but a new graph must not go there because its name once did.
+   */
+  private Write conclude(Write write, Supplier<Stream<Term>> filled, Pending pending) {
+    Map<Term, String> homes = new HashMap<>(write.homes());
+    if (named != null) {
+      Reads reads = new Reads(call, pending);
+      Set<Term> checked = new HashSet<>();
+      for (Iterator<Term> each = filled.get().iterator(); each.hasNext(); Fiber.breathe()) {
+        Term graph = each.next();
+        Integer home = call.catalog().homes().listed().get(graph);
+        if (home != null && home != store.id() && checked.add(graph) && reads.existed(graph)) {
+          homes.putIfAbsent(graph, call.catalog().layout().store(home).name());
+        }
+      }
+    }
+    pending.endWork();
+    return write
+        .withHomes(homes)
+        .withReads(pending.hasRead() ? pending.readSet(call.catalog().version()) : null);
+  }
+
+  /**
+   * The mask of the stores in which some graphs hold enough for their clearing to be a bulk write.
+   */
+  private long largeAmong(List<Term> graphs) {
+    Map<Integer, List<Term>> byHome =
+        Fiber.inOneGo(
+            graphs.size(),
+            () -> graphs.stream().collect(Collectors.groupingBy(call.catalog()::home)));
+    byHome.remove(GraphHomes.NONE);
+    return byHome.entrySet().stream()
+        .filter(home -> areLarge(home.getValue()))
+        .mapToLong(home -> 1L << home.getKey())
+        .sum();
+  }
+
+  private boolean areLarge(List<Term> graphs) {
+    try {
+      return new Lookups(call, null).holdAtLeast(graphs, Write.LEAST_BULK_QUADS);
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.STORE_UNREACHABLE) {
+        throw failure;
+      }
+      // The commit waits longer for the store than a query does.
+      return true;
+    }
   }
 
   private void requireWritable(long stores) {
@@ -178,8 +217,8 @@ public final class Commits {
             "write to every store that the request changes");
   }
 
-  /** Checks and commits a write, and returns its version. */
-  public long commit(Write write) {
+  /** Checks and commits one of a write's {@link Attempts}, and returns its version. */
+  long commit(Write write, Pending pending) {
     Write allowed =
         authorize(
             prepare(write),
@@ -188,46 +227,36 @@ public final class Commits {
                     Stream.concat(write.clearedGraphs().stream(), write.homes().keySet().stream()),
                     Stream.concat(write.deletes().stream(), write.inserts().stream())
                         .map(Quad::graph)));
+    Write whole =
+        conclude(
+            write.clearedGraphs().isEmpty()
+                ? allowed
+                : allowed.bulkIn(largeAmong(write.clearedGraphs())),
+            () -> write.inserts().stream().map(Quad::graph),
+            pending);
     RequestEvents.note(write, call.exchange());
-    rightOfWay.give(allowed);
+    rightOfWay.give(whole);
     CommitDelay delay = call.backend().admission().writes().delay();
     delay.began(call, System.nanoTime());
     try {
-      return decide(() -> call.backend().writer().write(allowed));
+      return decide(() -> call.backend().writer().write(whole));
     } finally {
       delay.ended(call, System.nanoTime());
     }
   }
 
   /** Commits a load in place of all that the store holds. */
-  long replaceStore(BulkLoad load, Map<Term, String> homes) {
+  long replaceStore(BulkLoad load, Map<Term, String> homes, Pending pending) {
     if ((load.stores() & ~store.mask()) != 0) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
           "what replaces store %s has a graph that now lives in another".formatted(store.name()));
     }
-    for (int attempt = 1; ; attempt++) {
-      long beganNanos = System.nanoTime();
-      Catalog catalog = call.renewCatalog();
-      // A write that makes a new graph meanwhile must not survive in part.
-      ReadSet reads = new ReadSet(catalog.version(), List.of(ReadSet.GRAPH_NAMES), 0);
-      Write rest =
-          ((catalog.homes().claimants() & store.mask()) != 0
-                  ? Write.EMPTY.emptying(store.mask())
-                  : Write.of(graphsOf(store, catalog), List.of(), List.of()))
-              .withHomes(homes)
-              .withReads(reads);
-      try {
-        return commit(load, rest);
-      } catch (HindsightException failure) {
-        if (failure.code() != ErrorCode.CONFLICT || attempt == REPLACE_ATTEMPTS) {
-          throw failure;
-        }
-      }
-      if (attempt > 1) {
-        rightOfWay.claim(reads, System.nanoTime() - beganNanos);
-      }
-    }
+    Write rest =
+        (new Reads(call, pending).graphNames().claimants() & store.mask()) != 0
+            ? Write.EMPTY.emptying(store.mask())
+            : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
+    return commit(load, rest.withHomes(homes), pending);
   }
 
   /** The graphs of a store that the catalog lists. */
@@ -242,14 +271,32 @@ public final class Commits {
   }
 
   /** The same for a load whose feeds are closed, and what goes with it. */
-  long commit(BulkLoad load, Write rest) {
+  long commit(BulkLoad load, Write rest, Pending pending) {
     Write allowed =
         authorize(
             prepare(rest),
             () -> Stream.concat(rest.clearedGraphs().stream(), rest.homes().keySet().stream()));
     requireWritable(load.stores());
+    Write whole = conclude(allowed, () -> load.filledGraphs().stream(), pending);
     rightOfWay.give(null);
-    return decide(() -> load.commit(allowed, call.deadline().remainingMillis()));
+    try {
+      return decide(() -> load.commit(whole, call.deadline().remainingMillis()));
+    } finally {
+      pending.endWork(); // Replicas prepare a load before its reads are checked.
+    }
+  }
+
+  /** Drops a graph that must exist, and returns the version. */
+  public long drop(Term graph) {
+    return Attempts.run(
+        call,
+        this,
+        pending -> {
+          if (!new Reads(call, pending).existed(graph)) {
+            throw new HindsightException(ErrorCode.NOT_FOUND, "there is no graph " + graph);
+          }
+          return commit(Write.of(List.of(graph), List.of(), List.of()), pending);
+        });
   }
 
   /** Makes the store the home of all new graphs under a prefix, and returns the version. */

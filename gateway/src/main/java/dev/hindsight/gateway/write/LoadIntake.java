@@ -109,23 +109,20 @@ final class LoadIntake {
     }
   }
 
-  /** Commits, in the request's fiber, and returns the version. */
-  long commit() {
-    if (!call.caller().isAnonymous()) {
-      // The token may have been revoked, or a new graph given a home, while the files came.
-      call.renewCatalog();
-    }
+  /** Commits as one of the request's {@link Attempts}, and returns the version. */
+  long commit(Pending pending) {
     if (bulk != null) {
       long count = count();
       RequestEvents.note(rest, graphs, deleting ? 0 : count, deleting ? count : 0, call.exchange());
       return mode == UploadedFiles.Mode.REPLACE_STORE
-          ? commits.replaceStore(bulk, rest.homes())
-          : commits.commit(bulk, rest);
+          ? commits.replaceStore(bulk, rest.homes(), pending)
+          : commits.commit(bulk, rest, pending);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
     return commits.commit(
         Write.of(rest.clearedGraphs(), deleting ? quads : List.of(), deleting ? List.of() : quads)
-            .withHomes(rest.homes()));
+            .withHomes(rest.homes()),
+        pending);
   }
 
   /** Does nothing after a commit. */

@@ -100,7 +100,7 @@ final class Overflow implements AutoCloseable {
         });
     Fiber.await(feeding);
     RequestEvents.note(held, graphs, inserted, deleted, call.exchange());
-    return commits.commit(open.bulk, held.withoutQuads());
+    return commits.commit(open.bulk, held.withoutQuads(), pending);
   }
 
   /** Feeds block. They take one piece while the next is found. */

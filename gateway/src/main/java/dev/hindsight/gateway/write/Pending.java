@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of an update so far, and what it has read. */
@@ -44,6 +43,8 @@ final class Pending implements Transaction, AutoCloseable {
   private long storesRead;
   private long usedBytes;
   private long chargedBytes;
+  private final long beganNanos = System.nanoTime();
+  private long endedNanos = beganNanos;
 
   @Override
   public boolean hasChanges() {
@@ -79,6 +80,11 @@ final class Pending implements Transaction, AutoCloseable {
   }
 
   @Override
+  public Collection<Quad> insertedIn(Term graph) {
+    return inserts.with(QuadSet.Place.GRAPH, graph);
+  }
+
+  @Override
   public void read(ReadSet.Entry pattern, long stores) {
     storesRead |= stores;
     reads.add(
@@ -94,8 +100,18 @@ final class Pending implements Transaction, AutoCloseable {
     return new ReadSet(version, List.copyOf(reads), storesRead);
   }
 
-  void readGraphNames() {
+  @Override
+  public void readGraphNames() {
     reads.add(ReadSet.GRAPH_NAMES);
+  }
+
+  /** Marks the end of the work that a lost attempt has wasted. */
+  void endWork() {
+    endedNanos = System.nanoTime();
+  }
+
+  long workNanos() {
+    return endedNanos - beganNanos;
   }
 
   boolean hasRead() {
@@ -172,11 +188,10 @@ final class Pending implements Transaction, AutoCloseable {
     return homes;
   }
 
-  Write toWrite(LongSupplier readVersion) {
+  Write toWrite() {
     return Write.of(List.copyOf(cleared), List.copyOf(deletes), List.copyOf(inserts.all()))
         .emptying(emptiedStores)
-        .withHomes(homes)
-        .withReads(hasRead() ? readSet(readVersion.getAsLong()) : null);
+        .withHomes(homes);
   }
 
   @Override

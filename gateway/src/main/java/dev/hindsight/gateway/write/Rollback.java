@@ -23,6 +23,10 @@ public final class Rollback {
 
   /** Returns the version written. */
   public static long run(Call call, Commits commits, long version) {
+    return commits.unlessRepeated(() -> write(call, commits, version));
+  }
+
+  private static long write(Call call, Commits commits, long version) {
     Catalog catalog = call.catalog();
     Store store = commits.store();
     if (version > catalog.version()) {
@@ -43,7 +47,7 @@ public final class Rollback {
     }
     call.exchange().notes().putAll(Map.of("store", store.name(), "to", version));
     BulkLoad load = Fiber.await(call.backend().writer().beginLoad(commits.prepare(Write.EMPTY)));
-    try (RightOfWay _ = commits.rightOfWay()) {
+    try {
       Queue<Shard> shards = new ConcurrentLinkedQueue<>(catalog.layout().shardsOf(store.id()));
       Runnable reader =
           () -> {
@@ -57,7 +61,8 @@ public final class Rollback {
               Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
-      return commits.replaceStore(load, Map.of());
+      call.renewCatalog();
+      return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {
       load.abort();
     }

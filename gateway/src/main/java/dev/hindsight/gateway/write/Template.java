@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +47,17 @@ final class Template {
             place(quad.getSubject(), variables),
             place(quad.getPredicate(), variables),
             place(quad.getObject(), variables),
-            quad.isDefaultGraph() ? new Fixed(usualGraph) : place(quad.getGraph(), variables)
+            namesGraph(quad) ? place(quad.getGraph(), variables) : new Fixed(usualGraph)
           });
     }
+  }
+
+  /**
+   * Jena marks a triple with no graph by one node. A graph that is written with its IRI is not it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean namesGraph(org.apache.jena.sparql.core.Quad quad) {
+    return quad.getGraph() != org.apache.jena.sparql.core.Quad.defaultGraphNodeGenerated;
   }
 
   private Place place(Node node, List<String> variables) {
@@ -59,6 +70,14 @@ final class Template {
     return node.isBlank()
         ? new Fresh(blanks.computeIfAbsent(node, _ -> blanks.size()))
         : new Fixed(Nodes.term(node));
+  }
+
+  /** The graphs that are written out in it. */
+  Set<Term> fixedGraphs() {
+    return quads.stream()
+        .flatMap(
+            places -> places[3] instanceof Fixed(Term graph) ? Stream.of(graph) : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
   /** Fills in one solution. As SPARQL says, what is unbound or not RDF is left out. */
@@ -77,7 +96,8 @@ final class Template {
           && graph != null
           && !subject.kind().isLiteral()
           && predicate.kind() == TermKind.IRI
-          && !graph.kind().isLiteral()) {
+          && !graph.kind().isLiteral()
+          && !(places[3] instanceof Column && graph.equals(NO_GRAPH))) {
         filled.accept(new Quad(subject, predicate, object, graph));
       }
     }

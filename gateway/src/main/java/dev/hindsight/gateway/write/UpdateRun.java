@@ -1,20 +1,17 @@
 package dev.hindsight.gateway.write;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.GraphHomes;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.outbound.Fetcher;
-import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.rdf.QuadSink;
@@ -30,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,7 +50,6 @@ import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.update.Update;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
 final class UpdateRun {
@@ -72,7 +69,8 @@ final class UpdateRun {
   private final Call call;
   private final Store store;
   private final Pending pending;
-  private final Lookups lookups;
+  private final boolean namesStore;
+  private final Reads reads;
   private final Overflow overflow;
   private boolean last;
   private int handled;
@@ -82,7 +80,8 @@ final class UpdateRun {
     this.overflow = overflow;
     this.store = store;
     this.pending = pending;
-    lookups = new Lookups(call, pending);
+    namesStore = call.parameters().one("store") != null;
+    reads = new Reads(call, pending);
   }
 
   void apply(DataUpdates.Operation operation) {
@@ -93,7 +92,7 @@ final class UpdateRun {
     if (operation.insert()) {
       insert(operation.quads());
     } else {
-      delete(operation.quads());
+      delete(operation.quads(), true);
     }
   }
 
@@ -145,22 +144,32 @@ final class UpdateRun {
     }
   }
 
-  private void delete(List<Quad> quads) {
-    for (Quad quad : located(quads)) {
+  private void delete(List<Quad> quads, boolean onlyRemoves) {
+    for (Quad quad : located(quads, onlyRemoves)) {
       pending.delete(quad);
       pace();
     }
   }
 
-  /** A triple with no graph goes from every graph that the caller can see it in. */
-  private List<Quad> located(Collection<Quad> quads) {
+  /** Whether a graph is outside the store that the request names. */
+  private boolean isSpared(Term graph) {
+    if (!namesStore) {
+      return false;
+    }
+    int home = call.catalog().home(graph);
+    return home != GraphHomes.NONE && home != store.id();
+  }
+
+  /**
+   * A triple with no graph goes from every graph that the caller can see it in. An operation that
+   * only removes spares other stores than a named one. Any other would then be applied in part, so
+   * it is left for the commit to refuse.
+   */
+  private List<Quad> located(Collection<Quad> quads, boolean onlyRemoves) {
     Map<Term, Set<List<Term>>> anywhere = new LinkedHashMap<>();
     List<Quad> found = new ArrayList<>();
     for (Quad quad : quads) {
       if (Template.NO_GRAPH.equals(quad.graph())) {
-        pending.read(
-            ReadSet.Entry.of(quad.subject(), quad.predicate(), quad.object()),
-            call.catalog().summary().stores(quad.predicate()));
         anywhere
             .computeIfAbsent(quad.predicate(), _ -> new LinkedHashSet<>())
             .add(List.of(quad.subject(), quad.object()));
@@ -169,10 +178,16 @@ final class UpdateRun {
       }
       pace();
     }
-    Lookups exact = new Lookups(call, new AlreadyRead(pending));
     anywhere.forEach(
         (predicate, pairs) ->
-            exact.quadsOf(predicate, List.copyOf(pairs), quad -> found.add(pending.hold(quad))));
+            reads.quadsOf(
+                predicate,
+                List.copyOf(pairs),
+                quad -> {
+                  if (!(onlyRemoves && isSpared(quad.graph()))) {
+                    found.add(pending.hold(quad));
+                  }
+                }));
     return found;
   }
 
@@ -189,14 +204,21 @@ final class UpdateRun {
     List<String> variables = new ArrayList<>();
     Template deleted = new Template(modify.getDeleteQuads(), usualGraph, variables);
     Template inserted = new Template(modify.getInsertQuads(), usualGraph, variables);
-    Found found = new Found();
-    lookups.select(
+    Found found = new Found(!modify.hasInsertClause());
+    Set<Term> named = deleted.fixedGraphs();
+    reads.select(
         modify.hasDeleteClause() && modify.hasInsertClause()
             ? Queries.selectReplacements(modify.getWherePattern(), variables)
             : Queries.select(modify.getWherePattern(), variables),
         datasetOf(modify),
         solution -> {
-          deleted.fill(solution, found::delete);
+          deleted.fill(
+              solution,
+              quad -> {
+                if (!found.onlyRemoves || named.contains(quad.graph()) || !isSpared(quad.graph())) {
+                  found.delete(quad);
+                }
+              });
           inserted.fill(solution, found::insert);
         });
     found.apply();
@@ -207,6 +229,11 @@ final class UpdateRun {
     private final Set<Quad> deletes = new LinkedHashSet<>();
     private final Set<Quad> inserts = new LinkedHashSet<>();
     private final long heldBefore = pending.held();
+    private final boolean onlyRemoves;
+
+    Found(boolean onlyRemoves) {
+      this.onlyRemoves = onlyRemoves;
+    }
 
     void delete(Quad quad) {
       gather(deletes, quad);
@@ -232,7 +259,7 @@ final class UpdateRun {
     private void overflow() {
       List<Quad> placed = new ArrayList<>();
       placed(inserts, placed::add);
-      overflow.add(located(deletes), placed);
+      overflow.add(located(deletes, onlyRemoves), placed);
       deletes.clear();
       inserts.clear();
       pending.release(heldBefore);
@@ -242,7 +269,7 @@ final class UpdateRun {
       if (overflow.hasBegun()) {
         overflow();
       } else {
-        UpdateRun.this.delete(List.copyOf(deletes));
+        UpdateRun.this.delete(List.copyOf(deletes), onlyRemoves);
         placed(inserts, pending::insert);
       }
     }
@@ -269,10 +296,12 @@ final class UpdateRun {
   }
 
   private static Element patternOf(UpdateDeleteWhere delete) {
-    Map<Node, ElementPathBlock> blocks = new LinkedHashMap<>();
+    Map<Optional<Node>, ElementPathBlock> blocks = new LinkedHashMap<>();
     for (var quad : delete.getQuads()) {
       blocks
-          .computeIfAbsent(quad.getGraph(), _ -> new ElementPathBlock())
+          .computeIfAbsent(
+              Optional.of(quad.getGraph()).filter(_ -> Template.namesGraph(quad)),
+              _ -> new ElementPathBlock())
           .addTriple(quad.asTriple());
     }
     ElementGroup pattern = new ElementGroup();
@@ -280,10 +309,7 @@ final class UpdateRun {
         (graph, block) -> {
           ElementGroup group = new ElementGroup();
           group.addElement(block);
-          pattern.addElement(
-              org.apache.jena.sparql.core.Quad.isDefaultGraph(graph)
-                  ? group
-                  : new ElementNamedGraph(graph, group));
+          pattern.addElement(graph.isEmpty() ? group : new ElementNamedGraph(graph.get(), group));
         });
     return pattern;
   }
@@ -293,11 +319,10 @@ final class UpdateRun {
       pending.clear(Set.of(graphOf(target)));
       return;
     }
-    // A write that makes a new graph meanwhile must not survive in part.
-    pending.readGraphNames();
-    GraphHomes homes = call.catalog().homes();
-    long unlisted = homes.claimants() & call.rights().read();
-    long listed = call.rights().read() & ~unlisted;
+    GraphHomes homes = reads.graphNames();
+    long stores = call.rights().read() & (namesStore ? store.mask() : Rights.ALL);
+    long unlisted = homes.claimants() & stores;
+    long listed = stores & ~unlisted;
     Set<Term> graphs = new LinkedHashSet<>();
     homes
         .listed()
@@ -308,8 +333,11 @@ final class UpdateRun {
               }
               pace();
             });
-    pending.inserted().forEach(quad -> graphs.add(quad.graph()));
-    Found spared = new Found();
+    pending.inserted().stream()
+        .map(Quad::graph)
+        .filter(graph -> !isSpared(graph))
+        .forEach(graphs::add);
+    Found spared = new Found(false);
     if (target.isAllNamed()) {
       graphs.remove(store.graph());
       if ((unlisted & store.mask()) != 0) {
@@ -323,17 +351,11 @@ final class UpdateRun {
   }
 
   private Found copies(Term source, Term target) {
-    Found copies = new Found();
-    lookups.select(
+    Found copies = new Found(false);
+    reads.select(
         Lookups.allTriples(),
         Lookups.only(source),
-        row ->
-            copies.insert(
-                new Quad(
-                    requireNonNull(row[0]),
-                    requireNonNull(row[1]),
-                    requireNonNull(row[2]),
-                    target)));
+        row -> copies.insert(Lookups.quad(row, target)));
     return copies;
   }
 
@@ -343,18 +365,12 @@ final class UpdateRun {
 
   private void create(UpdateCreate create) {
     Term graph = TermRules.iri(create.getGraph().getURI());
-    if (!create.isSilent() && holdsTriples(graph)) {
+    if (!create.isSilent() && reads.holdsTriples(graph)) {
       throw new HindsightException(ErrorCode.CONFLICT, "the graph " + graph + " exists already");
     }
-    if (!call.catalog().homes().listed().containsKey(graph)
-        && call.parameters().one("store") != null) {
+    if (namesStore) {
       pending.assign(graph, store);
     }
-  }
-
-  /** A graph exists while it holds a triple. */
-  private boolean holdsTriples(Term graph) {
-    return new Lookups(call, new AlreadyRead(pending)).hasTriples(graph);
   }
 
   private void transfer(UpdateBinaryOp transfer) {
@@ -424,32 +440,5 @@ final class UpdateRun {
 
   private static Quad moved(Quad quad, Term graph) {
     return new Quad(quad.subject(), quad.predicate(), quad.object(), graph);
-  }
-
-  /** The pending changes, for a lookup whose dependencies are recorded more exactly elsewhere. */
-  private record AlreadyRead(Pending pending) implements Transaction {
-    @Override
-    public boolean hasChanges() {
-      return pending.hasChanges();
-    }
-
-    @Override
-    public boolean hides(Quad quad) {
-      return pending.hides(quad);
-    }
-
-    @Override
-    public Collection<Quad> inserted() {
-      return pending.inserted();
-    }
-
-    @Override
-    public Collection<Quad> inserted(
-        @Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
-      return pending.inserted(subject, predicate, object);
-    }
-
-    @Override
-    public void read(ReadSet.Entry pattern, long stores) {}
   }
 }

@@ -8,28 +8,21 @@ import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.jena.sparql.modify.request.UpdateDataDelete;
+import org.apache.jena.sparql.modify.request.UpdateDeleteWhere;
+import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.update.Update;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a SPARQL update as one serializable write. */
 public final class Updates {
-  private static final int MAX_ATTEMPTS = 30;
-  private static final long MAX_BACK_OFF_MICROS = 50_000;
-
-  /** After losing so often, or so much work, an update claims the right of way. */
-  private static final int PATIENT_ATTEMPTS = 15;
-
-  private static final long PATIENT_NANOS = 500_000_000;
-
   /** What an update does, and what it is likely to read. */
   private record Parsed(Consumer<UpdateRun> operations, Set<ReadSet.Entry> reads) {}
 
@@ -56,9 +49,7 @@ public final class Updates {
           () -> {
             Commits commits = new Commits(call, () -> text + targetOf(call));
             Consumer<UpdateRun> operations = judged().operations();
-            try (RightOfWay _ = commits.rightOfWay()) {
-              return commits.unlessRepeated(() -> attempt(commits, operations));
-            }
+            return Attempts.run(call, commits, pending -> attempt(commits, operations, pending));
           });
     } finally {
       gate.withdraw(call);
@@ -74,7 +65,7 @@ public final class Updates {
 
   private Parsed judged() {
     if (parsed == null) {
-      parsed = call.parse(text, () -> parse(text));
+      parsed = call.parse(text, this::parse);
       if (!parsed.reads().isEmpty()) {
         call.checkWrite(parsed.reads());
         gate.admit(call, parsed.reads());
@@ -90,53 +81,22 @@ public final class Updates {
         .collect(Collectors.joining());
   }
 
-  private long attempt(Commits commits, Consumer<UpdateRun> operations) {
-    long quickestNanos = Long.MAX_VALUE;
-    for (int attempt = 1; ; attempt++) {
-      long beganNanos = System.nanoTime();
-      ReadSet reads;
-      int contentionKey;
-      try (Pending pending = new Pending();
-          Overflow overflow = new Overflow(call, commits, pending)) {
-        operations.accept(new UpdateRun(call, commits.store(), pending, overflow));
-        quickestNanos = Math.min(quickestNanos, System.nanoTime() - beganNanos);
-        try {
-          Write write = pending.toWrite(() -> call.catalog().version());
-          return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write);
-        } catch (HindsightException failure) {
-          if (failure.code() != ErrorCode.CONFLICT || !pending.hasRead()) {
-            throw failure;
-          }
-        }
-        contentionKey = pending.contentionKey();
-        reads = pending.readSet(0);
-      }
-      if (attempt == MAX_ATTEMPTS) {
-        throw new HindsightException(
-            ErrorCode.WRITE_NOT_APPLIED,
-            "what the update reads was changed by other writes in each of 30 attempts");
-      }
-      gate.lost(System.nanoTime());
-      // Rivals on this gateway take turns. Those on others are avoided by chance.
-      if (attempt == 1) {
-        call.moveTo(call.backend().admission().contended(contentionKey));
-      } else {
-        long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
-        Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
-      }
-      if (attempt >= PATIENT_ATTEMPTS || (attempt > 1 && attempt * quickestNanos > PATIENT_NANOS)) {
-        commits.rightOfWay().claim(reads, quickestNanos);
-      }
-      call.renewCatalog();
+  private long attempt(Commits commits, Consumer<UpdateRun> operations, Pending pending) {
+    try (Overflow overflow = new Overflow(call, commits, pending)) {
+      operations.accept(new UpdateRun(call, commits.store(), pending, overflow));
+      Write write = pending.toWrite();
+      return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write, pending);
     }
   }
 
-  private static Parsed parse(String text) {
+  private Parsed parse() {
     Optional<List<DataUpdates.Operation>> plain = DataUpdates.parse(text, Template.NO_GRAPH);
     if (plain.isPresent()) {
+      requireDatasetHeeded(List.of());
       return new Parsed(run -> plain.get().forEach(run::apply), Set.of());
     }
     List<Update> operations = Queries.parseUpdate(text).getOperations();
+    requireDatasetHeeded(operations);
     return new Parsed(
         run -> {
           for (int i = 0; i < operations.size(); i++) {
@@ -144,5 +104,23 @@ public final class Updates {
           }
         },
         LikelyReads.of(operations));
+  }
+
+  /** The dataset is that of a WHERE. It must not be taken to limit what else an update removes. */
+  private void requireDatasetHeeded(List<Update> operations) {
+    if (call.dataset("using-graph-uri", "using-named-graph-uri") != null
+        && (operations.stream()
+                .noneMatch(
+                    each -> each instanceof UpdateModify || each instanceof UpdateDeleteWhere)
+            || operations.stream()
+                .anyMatch(
+                    each ->
+                        each instanceof UpdateDataDelete delete
+                            && !delete.getQuads().stream().allMatch(Template::namesGraph)))) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "using-graph-uri and using-named-graph-uri apply only to a WHERE; name the graph of"
+              + " other operations with GRAPH");
+    }
   }
 }

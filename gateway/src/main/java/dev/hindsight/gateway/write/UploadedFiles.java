@@ -57,6 +57,14 @@ public final class UploadedFiles {
     REPLACE_STORE
   }
 
+  /**
+   * How an upload has ended.
+   *
+   * @param report what was loaded, for the client
+   * @param created whether the write made its graph, if that was asked
+   */
+  public record Result(Map<String, Object> report, boolean created) {}
+
   private final Call call;
   private final LoadIntake intake;
   private final @Nullable String format;
@@ -64,6 +72,7 @@ public final class UploadedFiles {
   private final boolean skipping;
   private final boolean keepsLabels;
   private final List<String> rejects = new ArrayList<>();
+  private boolean created;
 
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
   private final @Nullable MessageDigest content;
@@ -102,9 +111,10 @@ public final class UploadedFiles {
    *
    * @param graph takes the statements that name no graph
    * @param mode what is cleared first
+   * @param mayCreate whether to find out if the graph is new
    */
-  public static Map<String, Object> run(
-      Call call, Commits commits, Term graph, Mode mode, @Nullable String base) {
+  public static Result run(
+      Call call, Commits commits, Term graph, Mode mode, @Nullable String base, boolean mayCreate) {
     Exchange exchange = call.exchange();
     boolean deleting = call.parameters().flag("delete");
     Write rest = Write.of(mode == Mode.ADD ? List.of() : List.of(graph), List.of(), List.of());
@@ -118,7 +128,7 @@ public final class UploadedFiles {
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
     Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
     InputStream body = exchange.stream();
-    try (RightOfWay _ = commits.rightOfWay()) {
+    try {
       Fiber.await(
           CompletableFuture.runAsync(
               () -> {
@@ -133,17 +143,29 @@ public final class UploadedFiles {
       if (upload.content != null) {
         commits.fingerprint(upload.content.digest());
       }
-      return Json.object(
-          "version",
-          intake.commit(),
-          "triples",
-          intake.count(),
-          "skipped",
-          upload.rejects.size(),
-          "rejects",
-          upload.rejects,
-          "ignoredFiles",
-          intake.ignoredFiles());
+      // A token may have been revoked, or a graph made, while the files came.
+      call.renewCatalog();
+      long version =
+          Attempts.run(
+              call,
+              commits,
+              pending -> {
+                upload.created = mayCreate && !new Reads(call, pending).existed(graph);
+                return intake.commit(pending);
+              });
+      return new Result(
+          Json.object(
+              "version",
+              version,
+              "triples",
+              intake.count(),
+              "skipped",
+              upload.rejects.size(),
+              "rejects",
+              upload.rejects,
+              "ignoredFiles",
+              intake.ignoredFiles()),
+          upload.created);
     } finally {
       intake.abort();
     }

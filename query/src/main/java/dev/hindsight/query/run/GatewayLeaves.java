@@ -52,8 +52,13 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   private static Operator possibleNames(int slot) {
     return new HashJoinOperator(
         (run, unit, sink) -> {
+          Query query = ((QueryRun) run).query();
+          Transaction transaction = query.transaction();
+          if (transaction != null && query.dataset().namedGraphs() == null) {
+            transaction.readGraphNames();
+          }
           int[] names =
-              candidates(((QueryRun) run).query())
+              candidates(query)
                   .distinct()
                   .mapToInt(
                       graph -> {

@@ -79,7 +79,15 @@ record OverlayOperator(Operator stored, int[] quad, boolean named, int origin) i
         int id = input.value(quad[place], row);
         pattern[place] = id == Terms.UNBOUND ? null : terms.term(id);
       }
+      int graphId = input.value(quad[3], row);
+      Term graph =
+          graphId != Terms.UNBOUND
+              ? terms.term(graphId)
+              : graphs != null && graphs.size() == 1 ? graphs.getFirst() : null;
       Collection<Quad> candidates = transaction.inserted(pattern[0], pattern[1], pattern[2]);
+      if (graph != null && transaction.insertedIn(graph).size() < candidates.size()) {
+        candidates = transaction.insertedIn(graph);
+      }
       if (seen.add(candidates)) {
         for (Quad candidate : candidates) {
           if (graphs == null || graphs.contains(candidate.graph())) {

@@ -1,0 +1,166 @@
+package dev.hindsight.cli.client;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sees to it that each graph of a restore gets the store that it has in the backup. */
+final class RestoredHomes {
+  private static final int UPDATE_CHARACTERS = 128 << 10;
+
+  private final Backup backup;
+  private final GatewayClient client;
+  private final @Nullable String only;
+  private final Progress progress;
+
+  /** The cluster's own list of homes. */
+  private final Backup present;
+
+  private final Function<String, @Nullable String> savedHomes;
+  private final Function<String, @Nullable String> presentHomes;
+
+  /** By store, the names that must be given their home before the data is loaded. */
+  private final Map<String, Set<String>> toPlace = new LinkedHashMap<>();
+
+  /**
+   * @param only the one store that is restored, or null for all
+   */
+  RestoredHomes(Backup backup, GatewayClient client, @Nullable String only, Progress progress)
+      throws IOException {
+    this.backup = backup;
+    this.client = client;
+    this.only = only;
+    this.progress = progress;
+    present = Backup.of(0, 0, Backup.readable(client.json(client.request("/stores"))));
+    savedHomes = backup.homes();
+    presentHomes = present.homes();
+  }
+
+  /** Whether a graph of the data is restored. It refuses one that would get another home. */
+  boolean takes(String graph) {
+    String home = savedHomes.apply(graph);
+    if (home == null) {
+      home = unsavedHome(graph);
+    }
+    if (only != null && !only.equals(home)) {
+      return false;
+    }
+    requireNotElsewhere(graph, home);
+    return true;
+  }
+
+  /** Backups of earlier releases may hold graphs that their manifest lacks. */
+  private String unsavedHome(String graph) {
+    if (only != null && backup.graphs().size() == 1) {
+      return only;
+    }
+    String home = presentHomes.apply(graph);
+    if (home == null) {
+      throw Usage.error(
+          ("the backup does not say in which store the graph %s lives; give it one by CREATE GRAPH"
+                  + " with store=NAME, or claim its prefix, and restore again")
+              .formatted(graph));
+    }
+    return home;
+  }
+
+  private void requireNotElsewhere(String graph, String home) {
+    String other = presentHomes.apply(graph);
+    if (other != null && !other.equals(home)) {
+      throw Usage.error(
+          "the graph %s is of store %s in the backup, and in this cluster its name is of store %s"
+              .formatted(graph, home, other));
+    }
+  }
+
+  /** Lists the backup's names and claims its prefixes, where the cluster has not. */
+  void give() throws IOException {
+    List<Map.Entry<String, String>> claims = new ArrayList<>();
+    backup
+        .prefixes()
+        .forEach(
+            (store, prefixes) ->
+                prefixes.stream()
+                    .filter(_ -> only == null || only.equals(store))
+                    .filter(
+                        start -> !present.prefixes().getOrDefault(store, List.of()).contains(start))
+                    .forEach(start -> claims.add(Map.entry(store, start))));
+    backup
+        .graphs()
+        .forEach(
+            (store, graphs) ->
+                graphs.stream()
+                    // A prefix must not take in the names that other stores have under it.
+                    .filter(
+                        graph ->
+                            only == null
+                                || (present.graphs().containsKey(store)
+                                    && presentHomes.apply(graph) == null
+                                    && claims.stream()
+                                        .anyMatch(claim -> Backup.covers(claim.getValue(), graph))))
+                    .forEach(graph -> want(graph, store)));
+    try {
+      for (Map.Entry<String, Set<String>> each : toPlace.entrySet()) {
+        place(each.getKey(), each.getValue());
+      }
+      for (Map.Entry<String, String> claim : claims) {
+        client.json(
+            client
+                .request("/claim", "store", claim.getKey(), "prefix", claim.getValue())
+                .POST(HttpRequest.BodyPublishers.noBody()));
+      }
+    } catch (HindsightException refusal) {
+      if (only == null || refusal.code() != ErrorCode.FORBIDDEN) {
+        throw refusal;
+      }
+      System.err.printf(
+          "Only an administrator of every store can claim the backup's prefixes: %s%n",
+          claims.stream().map(Map.Entry::getValue).toList());
+    }
+  }
+
+  private void want(String graph, String store) {
+    requireNotElsewhere(graph, store);
+    if (presentHomes.apply(graph) == null) {
+      toPlace.computeIfAbsent(store, _ -> new LinkedHashSet<>()).add(graph);
+    }
+  }
+
+  /** Gives graphs their home, many in each request. */
+  private void place(String store, Set<String> graphs) throws IOException {
+    StringBuilder update = new StringBuilder();
+    int placed = 0;
+    for (String graph : graphs) {
+      if (graph.startsWith("_:")) {
+        client.json(
+            client
+                .request(
+                    "/load", "store", store, "graph", graph, "format", "nt", "keep-labels", true)
+                .POST(HttpRequest.BodyPublishers.noBody()));
+      } else {
+        update.append("CREATE SILENT GRAPH <").append(graph).append(">;\n");
+      }
+      int done = ++placed;
+      if (update.length() >= UPDATE_CHARACTERS || (done == graphs.size() && !update.isEmpty())) {
+        client.json(
+            client
+                .request("/update", "store", store)
+                .header("Content-Type", "application/sparql-update")
+                .POST(HttpRequest.BodyPublishers.ofString(update.toString())));
+        update.setLength(0);
+      }
+      progress.show(
+          () -> "Placed %,d of the %,d graphs of %s".formatted(done, graphs.size(), store));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.ReadsChanged;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
+
+/**
+ * Runs a write again, on a newer snapshot, until nothing that it read has changed by its commit.
+ */
+final class Attempts {
+  private static final int MAX_ATTEMPTS = 30;
+  private static final long MAX_BACK_OFF_MICROS = 50_000;
+
+  /** After losing so often, or so much work, a write claims the right of way. */
+  private static final int PATIENT_ATTEMPTS = 15;
+
+  private static final long PATIENT_NANOS = 500_000_000;
+
+  private Attempts() {}
+
+  /**
+   * Returns the version written.
+   *
+   * @param write reads, and commits through {@code commits}, with the changes that it is given
+   */
+  static long run(Call call, Commits commits, ToLongFunction<Pending> write) {
+    try (RightOfWay rightOfWay = commits.rightOfWay()) {
+      return commits.unlessRepeated(() -> repeat(call, rightOfWay, write));
+    }
+  }
+
+  private static long repeat(Call call, RightOfWay rightOfWay, ToLongFunction<Pending> write) {
+    long quickestNanos = Long.MAX_VALUE;
+    for (int attempt = 1; ; attempt++) {
+      ReadSet reads;
+      int contentionKey;
+      try (Pending pending = new Pending()) {
+        try {
+          return write.applyAsLong(pending);
+        } catch (ReadsChanged _) {
+          quickestNanos = Math.min(quickestNanos, pending.workNanos());
+          contentionKey = pending.contentionKey();
+          reads = pending.readSet(0);
+        }
+      }
+      if (attempt == MAX_ATTEMPTS) {
+        throw new HindsightException(
+            ErrorCode.WRITE_NOT_APPLIED,
+            "what the update reads was changed by other writes in each of 30 attempts");
+      }
+      call.backend().admission().writes().lost(System.nanoTime());
+      // Rivals on this gateway take turns. Those on others are avoided by chance.
+      if (attempt == 1) {
+        call.moveTo(call.backend().admission().contended(contentionKey));
+      } else {
+        long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
+        Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));
+      }
+      if (attempt >= PATIENT_ATTEMPTS || (attempt > 1 && attempt * quickestNanos > PATIENT_NANOS)) {
+        rightOfWay.claim(reads, quickestNanos);
+      }
+      call.renewCatalog();
+    }
+  }
+}

@@ -1,0 +1,11 @@
+# An update that read graphs' names missed one made meanwhile
+
+Status: fixed
+
+Found by a tester. Two updates that each made a graph only if there was none both made theirs.
+
+**Cause.** `GRAPH ?g { }` took the names from the catalog, and noted only its probes as reads.
+
+**Fix.** The operator that takes the names notes that it has.
+
+**Test.** `GraphRacesTest.anUpdateThatReadsTheNamesOfGraphsSeesANewOne`.

@@ -1,0 +1,13 @@
+# Overlapping PUTs both got 201, and DELETEs both 200
+
+Status: fixed
+
+Found by a tester. In 40 of 40 rounds.
+
+**Cause.** Existence was checked outside any transaction.
+
+**Fix.** Every write now runs through `Attempts` and `Reads`, as updates did. One triple proves that a graph exists, so only its removal is a conflict.
+
+**Test.** `GraphRacesTest.oneOfTwoUploadsMakesAGraphAndOneOfTwoDeletesDropsIt`.
+
+**Cost.** Graph Store writes to named graphs are conditional, so they are always staged, and rivals for one graph take turns.

@@ -1,0 +1,11 @@
+# Replacing a store left its graphs without a home
+
+Status: fixed
+
+Found by a tester. After a replacement with thousands of predicates under a claimed prefix, `GRAPH <g>` found nothing and `DROP GRAPH` dropped nothing.
+
+**Cause.** Emptying gave up the store's claims. The load renewed them only if its graphs' names passed 256 KiB, but left the names out of its record if names and predicates together did.
+
+**Fix.** Every graph that gets quads, of a small write or a load, passes `SplitWrite.homeForInsert`, which renews its claim if the write empties its store. A record also says which stores' homes it relied on, so a load that loses a race with `DROP ALL` is split again.
+
+**Test.** `GraphHomesTest.aPrefixThatIsStillUsedOutlastsAReplacementAndARollback`.

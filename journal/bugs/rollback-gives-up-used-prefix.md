@@ -1,0 +1,11 @@
+# A rollback gave up a prefix that was in use
+
+Status: fixed
+
+Found by a tester of the operator's tools. Later graphs under the prefix went to the default store, and its readers.
+
+**Cause.** As in [replace-loses-graph-homes](replace-loses-graph-homes.md): only a load with very many names renewed its claims.
+
+**Fix.** The same. `restore --store` also claims the backup's prefixes, after listing the names that other stores have under them.
+
+**Test.** `GraphHomesTest.aPrefixThatIsStillUsedOutlastsAReplacementAndARollback` and `storesAreRestoredOneByOneWithTheirPrefixes`.
