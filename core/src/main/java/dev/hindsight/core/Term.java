@@ -62,7 +62,7 @@ public final class Term implements Comparable<Term> {
 
   /** A tagged string. The tag takes the case that BCP 47 recommends, so case never matters. */
   public static Term language(String text, String tag) {
-    return of(TermKind.LANGUAGE, conventionalCase(tag) + '\0' + text);
+    return of(TermKind.LANGUAGE, qualified(conventionalCase(tag), text));
   }
 
   /** Whether the syntaxes of RDF and SPARQL can write this as a language tag. */
@@ -72,7 +72,15 @@ public final class Term implements Comparable<Term> {
 
   public static Term typed(String lexical, String datatype) {
     TermKind kind = TermKind.ofDatatype(datatype);
-    return of(kind, kind == TermKind.TYPED ? datatype + '\0' + lexical : lexical);
+    return of(kind, kind == TermKind.TYPED ? qualified(datatype, lexical) : lexical);
+  }
+
+  /** The first NUL ends a tag or datatype, so one within it would make this another literal. */
+  private static String qualified(String qualifier, String text) {
+    if (qualifier.indexOf('\0') >= 0) {
+      throw new IllegalArgumentException("a datatype or language tag holds the character U+0000");
+    }
+    return qualifier + '\0' + text;
   }
 
   /** The hash that places subjects on shards. It is part of the stored format. */

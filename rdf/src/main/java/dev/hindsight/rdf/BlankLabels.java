@@ -1,5 +1,8 @@
 package dev.hindsight.rdf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hindsight.core.Term;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -13,5 +16,10 @@ public final class BlankLabels {
     byte[] bits = new byte[12];
     RANDOM.nextBytes(bits);
     return "b" + HexFormat.of().formatHex(bits);
+  }
+
+  /** The node of a label that may hold any character. Its own label has an x after the prefix. */
+  public static Term labelled(String prefix, String label) {
+    return Term.blank(prefix + "x" + HexFormat.of().formatHex(label.getBytes(UTF_8)));
   }
 }

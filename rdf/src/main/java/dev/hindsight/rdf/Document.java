@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  *     Only N-Triples and N-Quads can skip. It is called from several threads, one at a time.
  * @param keepsLabels whether blank nodes keep their labels, and so are not new. Only N-Triples and
  *     N-Quads can.
+ * @param delivery what its sender said of it
  */
 public record Document(
     String name,
     Syntax syntax,
     @Nullable String base,
     @Nullable Consumer<String> rejects,
-    boolean keepsLabels) {
+    boolean keepsLabels,
+    Delivery delivery) {
+  static final String GIVE_A_BASE = "; give a base, with --base or base=";
+
   public Document {
     if (keepsLabels && syntax != Syntax.N_TRIPLES && syntax != Syntax.N_QUADS) {
       throw new HindsightException(
@@ -29,12 +33,25 @@ public record Document(
   }
 
   public Document(
+      String name,
+      Syntax syntax,
+      @Nullable String base,
+      @Nullable Consumer<String> rejects,
+      boolean keepsLabels) {
+    this(name, syntax, base, rejects, keepsLabels, Delivery.PLAIN);
+  }
+
+  public Document(
       String name, Syntax syntax, @Nullable String base, @Nullable Consumer<String> rejects) {
     this(name, syntax, base, rejects, false);
   }
 
+  public Document delivered(Delivery how) {
+    return new Document(name, syntax, base, rejects, keepsLabels, how);
+  }
+
   Document as(String otherName, Syntax other) {
-    return new Document(otherName, other, base, rejects, keepsLabels);
+    return new Document(otherName, other, base, rejects, keepsLabels, delivery);
   }
 
   HindsightException failure(ErrorCode code, long line, long column, String problem) {

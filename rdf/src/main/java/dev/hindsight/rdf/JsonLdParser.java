@@ -1,14 +1,10 @@
 package dev.hindsight.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.apicatalog.jsonld.JsonLd;
 import com.apicatalog.jsonld.JsonLdError;
 import com.apicatalog.jsonld.JsonLdErrorCode;
 import com.apicatalog.jsonld.JsonLdOptions;
 import com.apicatalog.jsonld.document.JsonDocument;
-import com.apicatalog.jsonld.lang.Keywords;
-import com.apicatalog.jsonld.lang.LanguageTag;
 import com.apicatalog.jsonld.processor.ToRdfProcessor;
 import com.apicatalog.jsonld.uri.UriValidationPolicy;
 import com.apicatalog.rdf.api.RdfQuadConsumer;
@@ -17,8 +13,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import jakarta.json.Json;
 import jakarta.json.JsonArray;
-import jakarta.json.JsonObject;
-import jakarta.json.JsonString;
 import jakarta.json.JsonStructure;
 import jakarta.json.JsonValue;
 import jakarta.json.stream.JsonParser;
@@ -30,25 +24,21 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses JSON-LD with Titanium, and refuses the statements that it would drop without a word. */
 final class JsonLdParser implements RdfQuadConsumer {
-  /** Takes one statement. The graph is null if it names none. */
-  interface Statements {
-    void accept(Term subject, Term predicate, Term object, @Nullable Term graph);
-  }
-
   private static final Set<JsonParser.Event> STRUCTURE =
       Set.of(
           JsonParser.Event.START_OBJECT, JsonParser.Event.START_ARRAY, JsonParser.Event.END_ARRAY);
 
   private final Document document;
   private final Statements statements;
+  private final Consumer<String> undefinedKeys;
   private final JsonLdOptions options;
   private final String blankPrefix = BlankLabels.freshPrefix();
 
@@ -56,10 +46,15 @@ final class JsonLdParser implements RdfQuadConsumer {
   private final String labelled = "urn:uuid:" + UUID.randomUUID() + ":";
 
   private int pieces;
-  private boolean hasNodes;
-  private @Nullable HindsightException undefinedKey;
+  private boolean hasStatements;
+  private boolean hasUndefinedKeys;
 
-  JsonLdParser(Document document, Function<URI, InputStream> contexts, Statements statements) {
+  JsonLdParser(
+      Document document,
+      Function<URI, InputStream> contexts,
+      Statements statements,
+      Consumer<String> undefinedKeys) {
+    this.undefinedKeys = undefinedKeys;
     this.document = document;
     this.statements = statements;
     options =
@@ -82,22 +77,19 @@ final class JsonLdParser implements RdfQuadConsumer {
   void parse(byte[] text) {
     checkJson(text);
     new JsonLdPieces(text, document).forEach(this::parse);
-    if (!hasNodes && undefinedKey != null) {
-      throw undefinedKey;
+    if (!hasStatements && hasUndefinedKeys) {
+      // A PUT of plain JSON would empty its graph.
+      throw bad(0, "it holds no statement, since no @context defines its keys");
     }
   }
 
   private void parse(JsonStructure piece) {
     try {
-      JsonArray expanded = IriMasks.unmask(expand(piece)).asJsonArray();
-      checkLanguages(expanded);
+      JsonValue expanded = JsonLdLiterals.spelled(IriMasks.unmask(expand(piece)));
       new WideNodes(labelled, this::emit)
           .cut(JsonLdPieces.renameBlanks(expanded, labelled).asJsonArray());
     } catch (JsonLdError problem) {
-      if (problem.getCode() != JsonLdErrorCode.UNDEFINED_TERM) {
-        throw bad(problem);
-      }
-      undefinedKey = bad(0, "it holds no statement, since no @context defines its keys");
+      throw bad(problem);
     }
   }
 
@@ -112,16 +104,12 @@ final class JsonLdParser implements RdfQuadConsumer {
 
   private JsonArray expand(JsonStructure piece) throws JsonLdError {
     JsonDocument json = JsonDocument.of((JsonStructure) IriMasks.mask(piece));
-    JsonArray expanded = JsonLd.expand(json).options(options).get();
-    hasNodes |= !expanded.isEmpty();
-    if (!hasNodes) {
-      // Plain JSON expands to nothing, so a PUT of it would empty its graph.
-      JsonLd.expand(json)
-          .options(options)
-          .undefinedTermsPolicy(JsonLdOptions.ProcessingPolicy.Fail)
-          .get();
-    }
-    return expanded;
+    return UndefinedKeys.expand(
+        JsonLd.expand(json).options(options),
+        key -> {
+          hasUndefinedKeys = true;
+          undefinedKeys.accept(IriMasks.unmask(key));
+        });
   }
 
   private static JsonDocument masked(InputStream text) throws JsonLdError {
@@ -168,19 +156,6 @@ final class JsonLdParser implements RdfQuadConsumer {
     return text;
   }
 
-  private void checkLanguages(JsonValue expanded) {
-    if (expanded instanceof JsonArray array) {
-      array.forEach(this::checkLanguages);
-    } else if (expanded instanceof JsonObject object) {
-      if (!object.containsKey(Keywords.VALUE)) {
-        object.values().forEach(this::checkLanguages);
-      } else if (object.get(Keywords.LANGUAGE) instanceof JsonString tag
-          && !LanguageTag.isWellFormed(tag.getString())) {
-        throw bad(0, TermRules.badLanguage(tag.getString()));
-      }
-    }
-  }
-
   @Override
   public RdfQuadConsumer quad(
       String subject,
@@ -190,23 +165,22 @@ final class JsonLdParser implements RdfQuadConsumer {
       @Nullable String language,
       @Nullable String direction,
       @Nullable String graph) {
+    hasStatements = true;
     statements.accept(
         resource(subject),
         resource(predicate),
         language != null
             ? Term.language(object, language)
             : datatype != null ? Term.typed(object, datatype) : resource(object),
-        graph == null ? null : resource(graph));
+        graph == null ? null : resource(graph),
+        0);
     return this;
   }
 
   /** In each piece, the library labels the other blank nodes with a letter and a number. */
   private Term resource(String name) {
     if (name.startsWith(labelled)) {
-      return Term.blank(
-          blankPrefix
-              + "x"
-              + HexFormat.of().formatHex(name.substring(labelled.length()).getBytes(UTF_8)));
+      return BlankLabels.labelled(blankPrefix, name.substring(labelled.length()));
     }
     return RdfQuadConsumer.isBlank(name)
         ? Term.blank(blankPrefix + pieces + name.substring("_:".length()))

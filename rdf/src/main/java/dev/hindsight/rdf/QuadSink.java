@@ -10,4 +10,7 @@ public interface QuadSink {
 
   /** Hears of a file in an archive that is not read, since its name gives no syntax. */
   default void ignored(String file) {}
+
+  /** Hears of a JSON-LD key that is dropped with its value, since no context defines it. */
+  default void ignoredKey(String key) {}
 }

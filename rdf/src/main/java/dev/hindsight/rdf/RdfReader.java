@@ -1,33 +1,24 @@
 package dev.hindsight.rdf;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
+import java.io.UnsupportedEncodingException;
 import java.net.URI;
+import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.apache.commons.compress.MemoryLimitException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
-import org.apache.commons.compress.compressors.xz.XZUtils;
-import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
-import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
-import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
 /**
@@ -40,10 +31,9 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SIGNATURE_BYTES = 6;
 
-  /** As much as xz needs at its highest level, with room to spare. */
-  private static final int WINDOW_KIB = 256 << 10;
+  /** Begins the file in which macOS keeps the attributes of another. */
+  private static final byte[] APPLE_DOUBLE = {0, 5, 0x16, 7};
 
-  private static final byte[] EMPTY_ZSTD_FRAME = {0x50, 0x2A, 0x4D, 0x18, 0, 0, 0, 0};
   private static final int SNIFFED_BYTES = 1024;
 
   /** A declaration, a comment or a tag. In Turtle, an angle bracket opens an IRI. */
@@ -60,10 +50,13 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
     try {
       InputStream buffered = new BufferedInputStream(stream, BUFFER_BYTES);
       byte[] start = peek(buffered, SIGNATURE_BYTES);
-      if (ZipArchiveInputStream.matches(start, start.length)) {
-        readArchive(buffered, document, sinks);
+      if (start.length == 0 && (document.delivery().packed() || Syntax.isPacked(document.name()))) {
+        throw new EOFException("it is empty");
+      }
+      if (isArchive(start)) {
+        readArchive(buffered, document.delivered(Delivery.PLAIN), sinks);
       } else {
-        readPlain(decompressed(buffered, start), document, sinks);
+        readFile(buffered, document, sinks);
       }
     } catch (MemoryLimitException _) {
       throw document.failure(
@@ -71,27 +64,51 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
           0,
           0,
           "unpacking it takes over 256 MiB; pack it at a lower level");
+    } catch (UnsupportedEncodingException unknown) {
+      throw document.failure(
+          ErrorCode.BAD_DATA, 1, 0, "the encoding " + unknown.getMessage() + " is not known");
     } catch (IOException failure) {
       throw unreadable(document, failure);
     }
   }
 
-  private void readPlain(InputStream unbuffered, Document given, List<? extends QuadSink> sinks)
+  private void readFile(InputStream buffered, Document given, List<? extends QuadSink> sinks)
       throws IOException {
-    InputStream plain = IOUtils.buffer(unbuffered, BUFFER_BYTES);
-    Document document =
-        given.syntax() == Syntax.RDF_XML && isTurtle(plain)
-            ? given.as(given.name(), Syntax.TURTLE)
-            : given;
-    switch (document.syntax()) {
-      case N_TRIPLES, N_QUADS -> new LineReader(plain, document).read(sinks, threads);
-      case RDF_XML ->
-          new JenaReader(document, sinks.getFirst(), contexts)
-              .read(XmlEntities.checked(plain, document));
-      default ->
-          new JenaReader(document, sinks.getFirst(), contexts)
-              .read(BOMInputStream.builder().setInputStream(plain).get());
+    try (InputStream unpacked = Compression.undone(CloseShieldInputStream.wrap(buffered))) {
+      DeclaredCharset declared = new DeclaredCharset(unpacked, given.delivery().charset());
+      InputStream plain = new BufferedInputStream(declared, BUFFER_BYTES);
+      Document document =
+          given.syntax() == Syntax.RDF_XML && isTurtle(plain)
+              ? given.as(given.name(), Syntax.TURTLE)
+              : given;
+      if (!document.delivery().framed()
+          && document.syntax() != Syntax.RDF_XML
+          && document.syntax() != Syntax.JSON_LD) {
+        throw document.failure(
+            ErrorCode.SERVICE_FAILED,
+            0,
+            0,
+            "its server sends neither a length nor chunks, so a part would pass for the whole;"
+                + " download the file and load that");
+      }
+      String problem = declared.problem(readText(plain, document, sinks));
+      if (problem != null) {
+        throw document.failure(ErrorCode.UNSUPPORTED_MEDIA_TYPE, 0, 0, problem);
+      }
     }
+  }
+
+  /** Returns the encoding in which it read the text. */
+  private Charset readText(InputStream text, Document document, List<? extends QuadSink> sinks)
+      throws IOException {
+    if (document.syntax() == Syntax.N_TRIPLES || document.syntax() == Syntax.N_QUADS) {
+      new LineReader(text, document).read(sinks, threads);
+      return UTF_8;
+    }
+    EncodedText encoded =
+        document.syntax() == Syntax.RDF_XML ? EncodedText.xml(text) : EncodedText.utf8(text);
+    new WholeReader(document, sinks.getFirst(), contexts).read(encoded);
+    return encoded.encoding();
   }
 
   /** Ontologies are published as {@code .owl} in either syntax. */
@@ -105,28 +122,26 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
   /** Reads each file whose name gives a syntax. */
   private void readArchive(InputStream archive, Document document, List<? extends QuadSink> sinks)
       throws IOException {
-    TailKeeper whole = new TailKeeper(archive);
-    ZipInputStream zip = new ZipInputStream(whole, ISO_8859_1);
     boolean found = false;
-    for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-      Syntax syntax = Syntax.ofFile(entry.getName());
-      // File managers hide files of their own in archives, under the names of the real ones.
-      if (entry.isDirectory() || entry.getName().matches("(?:.*/)?\\.[^/]*")) {
-        continue;
+    try (WholeZip zip = new WholeZip(CloseShieldInputStream.wrap(archive))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        InputStream file = new BufferedInputStream(zip);
+        byte[] start = peek(file, SIGNATURE_BYTES);
+        if ((entry.isDirectory() && start.length == 0) || isOfFileManager(entry.getName(), start)) {
+          continue;
+        }
+        String name = document.name() + "/" + entry.getName();
+        Syntax syntax = Syntax.ofFile(entry.getName());
+        if (syntax == null) {
+          sinks.getFirst().ignored(name);
+        } else if (isArchive(start)) {
+          throw document.failure(
+              ErrorCode.BAD_DATA, 0, 0, entry.getName() + " is itself an archive; unpack it first");
+        } else {
+          found = true;
+          read(file, document.as(name, syntax), sinks);
+        }
       }
-      if (syntax == null) {
-        sinks.getFirst().ignored(document.name() + "/" + entry.getName());
-      } else {
-        found = true;
-        InputStream file = new BufferedInputStream(CloseShieldInputStream.wrap(zip), BUFFER_BYTES);
-        readPlain(
-            decompressed(file, peek(file, SIGNATURE_BYTES)),
-            document.as(document.name() + "/" + entry.getName(), syntax),
-            sinks);
-      }
-    }
-    if (!whole.endsAsArchive()) {
-      throw new EOFException("the archive has no end");
     }
     if (!found) {
       throw document.failure(
@@ -134,36 +149,21 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
     }
   }
 
-  private static byte[] peek(InputStream stream, int bytes) throws IOException {
+  private static boolean isArchive(byte[] start) {
+    return ZipArchiveInputStream.matches(start, start.length);
+  }
+
+  /** File managers hide files of their own in archives, some under the names of the real ones. */
+  private static boolean isOfFileManager(String name, byte[] start) {
+    return name.matches("(?s)(.*/)?(__MACOSX/(.*/)?\\._[^/]*|\\.DS_Store)")
+        || Arrays.equals(APPLE_DOUBLE, Arrays.copyOf(start, APPLE_DOUBLE.length));
+  }
+
+  static byte[] peek(InputStream stream, int bytes) throws IOException {
     stream.mark(bytes);
     byte[] start = stream.readNBytes(bytes);
     stream.reset();
     return start;
-  }
-
-  /** Undoes gzip, bzip2, xz or zstd, with all the members of joined archives. */
-  private static InputStream decompressed(InputStream buffered, byte[] start) throws IOException {
-    if (XZUtils.matches(start, start.length)) {
-      return XZCompressorInputStream.builder()
-          .setInputStream(buffered)
-          .setDecompressConcatenated(true)
-          .setMemoryLimitKiB(WINDOW_KIB)
-          .get();
-    }
-    if (ZstdUtils.matches(start, start.length)) {
-      // The library misses a cut soon after a frame's end, unless more bytes follow it.
-      return new ZstdCompressorInputStream(
-          new SequenceInputStream(buffered, new ByteArrayInputStream(EMPTY_ZSTD_FRAME)));
-    }
-    if (GzipCompressorInputStream.matches(start, start.length)) {
-      return GzipCompressorInputStream.builder()
-          .setInputStream(buffered)
-          .setDecompressConcatenated(true)
-          .get();
-    }
-    return BZip2CompressorInputStream.matches(start, start.length)
-        ? new BZip2CompressorInputStream(buffered, true)
-        : buffered;
   }
 
   static HindsightException unreadable(Document document, IOException cause) {

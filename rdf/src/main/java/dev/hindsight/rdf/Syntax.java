@@ -2,6 +2,7 @@ package dev.hindsight.rdf;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ public enum Syntax {
   TRIG("application/trig", "trig", "application/x-trig"),
   RDF_XML("application/rdf+xml", "rdf", "rdfxml", "owl", "rdfs", "xml", "application/xml"),
   JSON_LD("application/ld+json", "jsonld", "json-ld", "json", "application/json");
+
+  private static final Pattern PACKED =
+      Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|xz|zst|zstd|zip)$");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> names;
@@ -36,9 +40,14 @@ public enum Syntax {
     return name.toLowerCase(Locale.ROOT).endsWith(".zip");
   }
 
+  /** Whether a name is that of an archive or a compressed file. */
+  static boolean isPacked(String name) {
+    return PACKED.matcher(name).find();
+  }
+
   /** The syntax that a name such as {@code DRUGS.NT.GZ} stands for. */
   public static @Nullable Syntax ofFile(String name) {
-    String plain = name.replaceFirst("(?i)\\.(gz|gzip|bz2|bzip2|xz|zst|zstd|zip)$", "");
+    String plain = PACKED.matcher(name).replaceFirst("");
     return named(plain.substring(plain.lastIndexOf('.') + 1));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -29,7 +30,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -238,7 +238,7 @@ public final class Exchange {
       byte[] sent = whole != null ? whole : readAll(stream());
       return switch (headerList(HttpHeaderNames.CONTENT_ENCODING).toLowerCase(Locale.ROOT)) {
         case "", "identity" -> sent;
-        case "gzip", "x-gzip" -> readAll(new GZIPInputStream(new ByteArrayInputStream(sent)));
+        case "gzip", "x-gzip" -> readAll(Compression.gunzip(new ByteArrayInputStream(sent)));
         default ->
             throw new HindsightException(
                 ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding read is gzip");
@@ -271,10 +271,20 @@ public final class Exchange {
         ErrorCode.REQUEST_TOO_LARGE, "the request is over the limit of 32 MiB; use a bulk load");
   }
 
+  /** The charset that the Content-Type names, if any. */
+  public @Nullable String charset() {
+    return charset(headerList(HttpHeaderNames.CONTENT_TYPE));
+  }
+
+  public static @Nullable String charset(String contentType) {
+    CharSequence charset = HttpUtil.getCharsetAsSequence(contentType);
+    return charset == null ? null : charset.toString();
+  }
+
   /** Decodes a body as UTF-8, which is the only encoding that SPARQL has. */
   public String text(byte[] bytes) {
-    CharSequence charset = HttpUtil.getCharsetAsSequence(request);
-    if (charset != null && !charset.toString().matches("(?i)\"?(utf-?8|us-ascii)\"?\\s*")) {
+    String charset = charset();
+    if (charset != null && !charset.matches("(?i)\"?(utf-?8|us-ascii)\"?\\s*")) {
       throw new HindsightException(ErrorCode.UNSUPPORTED_MEDIA_TYPE, "the charset must be UTF-8");
     }
     return Parameters.text(bytes, 0, bytes.length);

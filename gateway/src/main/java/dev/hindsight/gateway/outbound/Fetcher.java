@@ -2,7 +2,10 @@ package dev.hindsight.gateway.outbound;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.rdf.Delivery;
+import dev.hindsight.rdf.References;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -12,12 +15,14 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches documents from allowed addresses. It blocks. */
@@ -32,15 +37,40 @@ public final class Fetcher {
 
   /** Made on first use, since most gateways never fetch anything. It follows no redirect. */
   private static final class Client {
-    static final HttpClient SHARED =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(10))
-            .build();
+    static final HttpClient SHARED = create();
+
+    static HttpClient create() {
+      return HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(10))
+          .build();
+    }
   }
 
   /** A successful response, and the address that finally gave it. */
-  public record Fetched<T>(URI address, String mediaType, T body) {}
+  public record Fetched<T>(URI address, HttpHeaders headers, T body) {
+    public String mediaType() {
+      return header("Content-Type").split(";", -1)[0].strip().toLowerCase(Locale.ROOT);
+    }
+
+    @Nullable String charset() {
+      return Exchange.charset(header("Content-Type"));
+    }
+
+    /**
+     * It has no charset, since a syntax of RDF has its own, and servers name theirs for any file.
+     */
+    public Delivery delivery() {
+      boolean framed =
+          !header("Content-Length").isEmpty()
+              || header("Transfer-Encoding").equalsIgnoreCase("chunked");
+      return Delivery.of(framed, mediaType(), header("Content-Encoding"), null);
+    }
+
+    private String header(String name) {
+      return headers.firstValue(name).orElse("");
+    }
+  }
 
   private final AllowedAddresses allowed;
 
@@ -93,14 +123,13 @@ public final class Fetcher {
         if (isPartial(response.headers())) {
           throw failed(address, "it cut its answer short at its own limit");
         }
-        String type = response.headers().firstValue("Content-Type").orElse("");
-        return new Fetched<>(target, type.split(";", -1)[0].strip(), response.body());
+        return new Fetched<>(target, response.headers(), response.body());
       }
       if (!REDIRECTS.contains(response.statusCode()) || location.isEmpty()) {
         throw failed(address, "it answered with status " + response.statusCode());
       }
       try {
-        next = target.resolve(location.get()).toString();
+        next = References.resolve(target.toString(), location.get());
       } catch (IllegalArgumentException _) {
         throw failed(address, "it redirects to something that is not a URL");
       }
@@ -113,9 +142,45 @@ public final class Fetcher {
     return PARTIAL.stream().anyMatch(name -> headers.firstValue(name).isPresent());
   }
 
+  /**
+   * A server may close a kept connection just as it is used again. Every request here only reads,
+   * so one that got no answer is repeated, by a client that has kept no connection.
+   */
   private static <T> HttpResponse<T> send(
       HttpRequest request, Deadline deadline, HttpResponse.BodyHandler<T> reader) {
-    CompletableFuture<HttpResponse<T>> response = Client.SHARED.sendAsync(request, reader);
+    AtomicBoolean answered = new AtomicBoolean();
+    try {
+      try {
+        return await(
+            Client.SHARED.sendAsync(
+                request,
+                head -> {
+                  answered.set(true);
+                  return reader.apply(head);
+                }),
+            deadline);
+      } catch (ExecutionException failure) {
+        if (answered.get() || isUnreachable(failure.getCause())) {
+          throw failure;
+        }
+      }
+      HttpClient fresh = Client.create();
+      try {
+        return await(fresh.sendAsync(request, reader), deadline);
+      } finally {
+        // It ends once the body has been read or closed.
+        fresh.shutdown();
+      }
+    } catch (ExecutionException failure) {
+      throw failed(request.uri().toString(), describe(failure.getCause()));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw failed(request.uri().toString(), "the gateway is stopping");
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> response, Deadline deadline)
+      throws ExecutionException, InterruptedException {
     try {
       while (true) {
         deadline.check();
@@ -125,11 +190,6 @@ public final class Fetcher {
           // Look at the deadline again.
         }
       }
-    } catch (ExecutionException failure) {
-      throw failed(request.uri().toString(), describe(failure.getCause()));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw failed(request.uri().toString(), "the gateway is stopping");
     } finally {
       if (!response.isDone()) {
         response.cancel(true);
@@ -137,9 +197,13 @@ public final class Fetcher {
     }
   }
 
+  private static boolean isUnreachable(@Nullable Throwable cause) {
+    return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+  }
+
   private static String describe(@Nullable Throwable cause) {
     return switch (cause) {
-      case ConnectException _, HttpConnectTimeoutException _ -> "it cannot be reached";
+      case Throwable other when isUnreachable(other) -> "it cannot be reached";
       case Throwable other when other.getMessage() != null -> other.getMessage();
       case null, default -> "the connection broke";
     };

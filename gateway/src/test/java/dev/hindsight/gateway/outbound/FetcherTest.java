@@ -1,13 +1,20 @@
 package dev.hindsight.gateway.outbound;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.operators.Deadline;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -67,6 +74,55 @@ class FetcherTest {
           ErrorCode.ADDRESS_NOT_ALLOWED,
           assertThrows(HindsightException.class, () -> fetch.apply("/closed")).code());
       assertFalse(asked.contains("/closed"));
+    }
+  }
+
+  @Test
+  void aRedirectToAQueryStringKeepsThePath() {
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              exchange.response().header("Location", "?release=2");
+              int status = exchange.parameters().one("release") == null ? 307 : 200;
+              exchange.response().send(status, "text/plain", exchange.path().getBytes(UTF_8));
+            })) {
+      Fetcher fetcher = new Fetcher(new AllowedAddresses(List.of(server.url())));
+      var fetched =
+          fetcher.fetch(server.url() + "/data/drugs", "*/*", Deadline.afterMillis(60_000));
+      assertEquals("/data/drugs", new String(fetched.body(), UTF_8));
+      assertTrue(fetched.delivery().framed());
+    }
+  }
+
+  /** The server answers once on a connection, and closes it when more comes. */
+  @Test
+  void aQueryThatMeetsAClosedConnectionIsSentAgain() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> answerOnceEach(server));
+      String url = "http://127.0.0.1:" + server.getLocalPort();
+      Fetcher fetcher = new Fetcher(new AllowedAddresses(List.of(url)));
+      for (int i = 0; i < 10; i++) {
+        try (InputStream body =
+            fetcher.post(url, "*/*", "~", Deadline.afterMillis(60_000)).body()) {
+          assertEquals("ok", new String(body.readAllBytes(), UTF_8));
+        }
+      }
+    }
+  }
+
+  private static void answerOnceEach(ServerSocket server) {
+    try (Socket client = server.accept()) {
+      Thread.startVirtualThread(() -> answerOnceEach(server));
+      InputStream request = client.getInputStream();
+      for (int unit = 0; unit >= 0 && unit != '~'; ) {
+        unit = request.read();
+      }
+      client
+          .getOutputStream()
+          .write("HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok".getBytes(UTF_8));
+      request.read();
+    } catch (IOException _) {
+      // The test is over.
     }
   }
 

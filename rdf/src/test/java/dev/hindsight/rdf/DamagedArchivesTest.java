@@ -1,0 +1,152 @@
+package dev.hindsight.rdf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import java.util.zip.ZipEntry;
+import org.apache.commons.compress.archivers.zip.Zip64Mode;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
+import org.apache.commons.lang3.ArrayUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every cut or damaged archive is refused, or loads whole. */
+class DamagedArchivesTest {
+  private static final Document FILE = new Document("all.zip", Syntax.N_TRIPLES, null, null);
+
+  private static byte[] triples(String subject, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "<urn:%s> <urn:p> \"%d\" .\n".formatted(subject, i))
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
+  }
+
+  private static byte[] zip(String form, List<Map.Entry<String, byte[]>> files) throws IOException {
+    ByteArrayOutputStream streamed = new ByteArrayOutputStream();
+    SeekableInMemoryByteChannel saved = new SeekableInMemoryByteChannel();
+    boolean streams = form.equals("streamed");
+    try (ZipArchiveOutputStream zip =
+        streams ? new ZipArchiveOutputStream(streamed) : new ZipArchiveOutputStream(saved)) {
+      zip.setUseZip64(form.equals("zip64") ? Zip64Mode.Always : Zip64Mode.Never);
+      zip.setComment("PK\5\6 a comment");
+      for (Map.Entry<String, byte[]> file : files) {
+        ZipArchiveEntry entry = new ZipArchiveEntry(file.getKey());
+        entry.setTime(0);
+        if (form.equals("stored") || file.getKey().endsWith("docx")) {
+          CRC32 checksum = new CRC32();
+          checksum.update(file.getValue());
+          entry.setMethod(ZipEntry.STORED);
+          entry.setSize(file.getValue().length);
+          entry.setCrc(checksum.getValue());
+        }
+        zip.putArchiveEntry(entry);
+        zip.write(file.getValue());
+        zip.closeArchiveEntry();
+      }
+      zip.finish();
+      return streams ? streamed.toByteArray() : Arrays.copyOf(saved.array(), (int) saved.size());
+    }
+  }
+
+  private static byte[] packed(String codec, byte[] plain) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out =
+        codec.equals("zstd")
+            ? new ZstdOutputStream(packed).setChecksum(true)
+            : new CompressorStreamFactory().createCompressorOutputStream(codec, packed)) {
+      out.write(plain);
+    }
+    return packed.toByteArray();
+  }
+
+  private static void assertWholeOrRefused(Reading whole, byte[] damaged, String what) {
+    try {
+      assertEquals(whole, Reading.of(damaged, FILE), what);
+    } catch (HindsightException refused) {
+      assertTrue(
+          List.of(ErrorCode.BAD_DATA, ErrorCode.MEMORY_LIMIT).contains(refused.code()), what);
+    }
+  }
+
+  /** A cut between two members leaves a file that is valid. */
+  private static void damageEverywhere(byte[] file, int triples, int betweenMembers) {
+    Reading whole = Reading.of(file, FILE);
+    assertEquals(triples, whole.quads().size());
+    for (int at = 0; at < file.length; at++) {
+      if (at != betweenMembers) {
+        assertWholeOrRefused(whole, Arrays.copyOf(file, at), "cut at " + at);
+      }
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] flipped = file.clone();
+        flipped[at] ^= (byte) (1 << bit);
+        assertWholeOrRefused(whole, flipped, "bit " + bit + " of byte " + at);
+      }
+      byte[] zeroed = file.clone();
+      Arrays.fill(zeroed, at, Math.min(file.length, at + 63), (byte) 0);
+      // Zeros after a member of xz are its padding.
+      if (at != betweenMembers) {
+        assertWholeOrRefused(whole, zeroed, "zeros from " + at);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"saved", "streamed", "stored", "zip64"})
+  void ofZip(String form) throws IOException {
+    byte[] inner = zip("saved", List.of(Map.entry("word.xml", new byte[1])));
+    byte[] file =
+        zip(
+            form,
+            List.of(
+                Map.entry("a.nt", triples("a", 3)),
+                Map.entry("notes.docx", inner),
+                Map.entry("é/b.ttl", triples("b", 3)),
+                Map.entry("c.nt.gz", packed("gz", triples("c", 3)))));
+    damageEverywhere(file, 9, -1);
+    assertEquals(9, Reading.of(Arrays.copyOf(file, 10_240), FILE).quads().size());
+    assertThrows(HindsightException.class, () -> Reading.of(ArrayUtils.addAll(file, file), FILE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void ofJoinedMembers(String codec) throws IOException {
+    byte[] first = packed(codec, triples("a", 5));
+    damageEverywhere(ArrayUtils.addAll(first, packed(codec, triples("b", 5))), 10, first.length);
+  }
+
+  @Test
+  void longFramesOfZstdLoadWhole() throws IOException {
+    byte[] frame = packed("zstd", triples("a", 100_000));
+    assertEquals(200_000, Reading.of(ArrayUtils.addAll(frame, frame), FILE).quads().size());
+  }
+
+  @Test
+  void eachFileOfAZipIsLoadedOrNamed() throws IOException {
+    List<Map.Entry<String, byte[]>> files =
+        List.of("data/.meta.ttl", ".\\b.nt", "._c.nt", ".part2", "__MACOSX/._d.nt", ".DS_Store")
+            .stream()
+            .map(name -> Map.entry(name, triples("a", 1)))
+            .toList();
+    Reading reading = Reading.of(zip("saved", files), FILE);
+    assertEquals(3, reading.quads().size());
+    assertEquals(List.of("all.zip/.part2"), reading.ignored());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.hindsight.rdf;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import java.util.List;
+import org.apache.jena.datatypes.TypeMapper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ExactTermsTest {
+  private static Reading withDatatype(String datatype, Syntax syntax) {
+    String form =
+        switch (syntax) {
+          case JSON_LD -> "{\"urn:p\": {\"@value\": \"5\", \"@type\": \"%s\"}}";
+          case RDF_XML -> RdfXmlTest.about("<e:p rdf:datatype='%s'>5</e:p>");
+          default -> "<urn:s> <urn:p> \"5\"^^<%s> .";
+        };
+    return Reading.of(form.formatted(datatype), syntax);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNulInADatatypeIsRefused(Syntax syntax) {
+    assertEquals(
+        ErrorCode.BAD_DATA,
+        assertThrows(HindsightException.class, () -> withDatatype("urn:metre\\u00009", syntax))
+            .code());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDatatypeIsNotKeptForTheLifeOfTheProcess(Syntax syntax) {
+    String datatype = "urn:unit:" + syntax;
+    assertEquals(Term.typed("5", datatype), withDatatype(datatype, syntax).object());
+    assertNull(TypeMapper.getInstance().getTypeByName(datatype));
+  }
+
+  @Test
+  void jenasNamesForTheDefaultGraphAreOrdinaryNames() {
+    for (String graph : List.of("urn:x-arq:DefaultGraph", "urn:x-arq:DefaultGraphNode")) {
+      String text =
+          "<" + graph + "> { <urn:s> <urn:p> 1 } { <urn:s> <urn:p> 2 } <urn:s> <urn:p> 3 .";
+      List<List<Term>> quads = Reading.of(text, Syntax.TRIG).quads();
+      assertEquals(
+          List.of(Term.iri(graph), Term.integer(2), Term.integer(3)),
+          quads.stream().map(List::getLast).toList());
+    }
+  }
+}
