@@ -30,6 +30,11 @@ public final class JoinTable {
     return size;
   }
 
+  /** A copy of its rows, as a column for each slot. */
+  int[][] columns() {
+    return Arrays.stream(columns).map(column -> Arrays.copyOf(column, size)).toArray(int[][]::new);
+  }
+
   /** Adds the first rows of some columns, one for each of this table's slots. */
   public void addAll(int[][] source, int count) {
     for (int i = 0; i < columns.length; i++) {

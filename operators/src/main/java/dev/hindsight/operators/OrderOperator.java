@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. */
+/** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. It evaluates a key many times, so none may draw a value. */
 final class OrderOperator implements Operator {
   private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
 
@@ -25,7 +25,6 @@ final class OrderOperator implements Operator {
   private final List<Algebra.SortKey> keys;
   private final List<Evaluator> evaluators;
   private final long needed;
-  private final boolean firstKeyRepeats;
   private final int[] firstKeySlots;
   private final long computedKeys;
   private final boolean spills;
@@ -37,7 +36,6 @@ final class OrderOperator implements Operator {
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
     computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
-    firstKeyRepeats = !keys.isEmpty() && Evaluator.isDeterministic(keys.getFirst().value());
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
 
@@ -174,7 +172,7 @@ final class OrderOperator implements Operator {
 
   /** The rows whose first key is no worse than that of the last row that a cut has kept. */
   private Batch contenders(Run run, Batch batch, Batch kept) {
-    if (kept.size() == 0 || !firstKeyRepeats) {
+    if (kept.size() == 0 || keys.isEmpty()) {
       return batch;
     }
     Evaluator key = evaluators.getFirst();

@@ -1,5 +1,6 @@
 package dev.hindsight.operators;
 
+import java.util.stream.Stream;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -147,6 +148,7 @@ public abstract class Run implements Scope {
     }
     // Later ones are nearer the source, and may pass rows to earlier ones.
     List.copyOf(holders).reversed().forEach(IdHolder::giveUpIds);
+    lasting().forEach(Lasting::giveUpIds);
     return true;
   }
 
@@ -178,10 +180,15 @@ public abstract class Run implements Scope {
     }
   }
 
-  /** Drops all that operators remember, and the memory reserved for it. */
+  /** Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it. */
   protected final void forgetAll() {
-    locals.clear();
+    locals.values().removeIf(value -> !(value instanceof Lasting));
     reservedBytes = 0;
+    reserve(lasting().mapToLong(Lasting::bytes).sum());
+  }
+
+  private Stream<Lasting> lasting() {
+    return locals.values().stream().filter(Lasting.class::isInstance).map(Lasting.class::cast);
   }
 
   /** The term of a constant or parameter; null for a variable. */

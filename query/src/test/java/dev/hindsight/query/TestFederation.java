@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -61,6 +62,10 @@ public final class TestFederation implements Network, AutoCloseable {
   private final EventLoopGroup loops = Loops.create("federation", 1);
   private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
   private final List<ShardStore> shards = new ArrayList<>();
+
+  /** If there are any, the same rows as each shard's, in another order. */
+  private final List<ShardStore> twins = new ArrayList<>();
+
   private final Set<String> down = ConcurrentHashMap.newKeySet();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
@@ -84,10 +89,23 @@ public final class TestFederation implements Network, AutoCloseable {
         .shards()
         .forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));
     merged = ShardStore.openResident(folder.resolve("merged"));
+    AtomicInteger opened = new AtomicInteger();
     ShardViews views =
-        (shard, version, _) -> CompletableFuture.completedFuture(shards.get(shard).view(version));
+        (shard, version, _) -> {
+          boolean twin = !twins.isEmpty() && Integer.bitCount(opened.incrementAndGet()) % 2 == 0;
+          return CompletableFuture.completedFuture((twin ? twins : shards).get(shard).view(version));
+        };
     fragments = FragmentService.start(this, views);
     KeyFilterService.start(this, views);
+  }
+
+  /** Each request is answered by one of two replicas, which give their rows in different orders. */
+  public static TestFederation withUnlikeReplicas(Path folder, int... shardCounts) {
+    TestFederation federation = new TestFederation(folder, shardCounts);
+    for (int shard = 0; shard < federation.shards.size(); shard++) {
+      federation.twins.add(ShardStore.open(folder.resolve("twin-" + shard)));
+    }
+    return federation;
   }
 
   /** A triple of IRIs under {@code urn:x:}, in a store's own graph. */
@@ -141,17 +159,20 @@ public final class TestFederation implements Network, AutoCloseable {
     CommitRecord record = builder.build(new WriteId(catalog.version(), 0, 0));
     catalog = catalog.apply(record);
     byShard.forEach(
-        (shard, own) ->
-            shards
-                .get(shard.id())
-                .apply(
-                    catalog.version(),
-                    ShardChange.of(List.of(), insert ? List.of() : own, insert ? own : List.of())));
-    List<Quad> all = List.copyOf(quads);
-    merged.apply(
-        catalog.version(),
-        ShardChange.of(List.of(), insert ? List.of() : all, insert ? all : List.of()));
+        (shard, own) -> {
+          apply(shards.get(shard.id()), own, insert);
+          if (!twins.isEmpty()) {
+            apply(twins.get(shard.id()), own.reversed(), insert);
+          }
+        });
+    apply(merged, List.copyOf(quads), insert);
     listeners.forEach(listener -> listener.accept(record, catalog));
+  }
+
+  private void apply(ShardStore store, List<Quad> quads, boolean insert) {
+    store.apply(
+        catalog.version(),
+        ShardChange.of(List.of(), insert ? List.of() : quads, insert ? quads : List.of()));
   }
 
   /** Makes the catalog count so many more triples of a known predicate, all of new terms. */
@@ -234,13 +255,17 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   public List<List<Term>> select(Query query, RandomGenerator random) {
+    return select(query, Endpoints.NONE, random);
+  }
+
+  public List<List<Term>> select(Query query, Endpoints endpoints, RandomGenerator random) {
     Outline outline = Outline.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
     int batchRows = sizes[random.nextInt(sizes.length)];
     QueryEngine engine =
         new QueryEngine(
             this,
-            Endpoints.NONE,
+            endpoints,
             new QueryEngine.Limits(
                 batchRows,
                 sizes[random.nextInt(sizes.length)],
@@ -353,6 +378,7 @@ public final class TestFederation implements Network, AutoCloseable {
   public void close() {
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     shards.forEach(ShardStore::close);
+    twins.forEach(ShardStore::close);
     merged.close();
   }
 

@@ -12,4 +12,8 @@ record Block(int id, List<Item> items, Slots hidden) {
   boolean repeatable() {
     return items.stream().allMatch(Item::repeatable);
   }
+
+  boolean draws() {
+    return items.stream().anyMatch(Item::draws);
+  }
 }

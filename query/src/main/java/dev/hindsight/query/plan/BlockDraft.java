@@ -11,12 +11,17 @@ import java.util.List;
  * <p>A filter, OPTIONAL, MINUS or BIND may move among its neighbours as long as each variable that
  * it mentions is in the same state as when its left operand has just been evaluated. For those that
  * the operand certainly binds, it is enough to wait until they are bound. The others are
- * <em>fragile</em>: the item keeps its place relative to everything that may bind them.
+ * <em>fragile</em>: the item keeps its place relative to everything that may bind them. So does
+ * an item with a SERVICE in it, for the variable that names the endpoint.
  */
 final class BlockDraft {
   private final ShapeNumbers numbering;
   private final List<Item> items = new ArrayList<>();
-  private final List<Slots> fragile = new ArrayList<>();
+
+  /** For each item, the variables that no later one may bind before it has run. */
+  private final List<Slots> guarded = new ArrayList<>();
+
+  private Slots fragile = Slots.NONE;
 
   BlockDraft(ShapeNumbers numbering) {
     this.numbering = numbering;
@@ -31,8 +36,11 @@ final class BlockDraft {
    * The block, with outer bindings of its fragile variables hidden, unless they are substituted.
    */
   Block finishHiding(Context context) {
-    return numbering.block(
-        items, fragile.stream().reduce(Slots.NONE, Slots::plus).minus(context.substituted()));
+    return numbering.block(items, fragile.minus(context.substituted()));
+  }
+
+  boolean isEmpty() {
+    return items.isEmpty();
   }
 
   /** Adds an operand of a join. */
@@ -63,31 +71,43 @@ final class BlockDraft {
 
   private void append(
       Operation operation, Variables variables, Slots needs, Slots follows, Slots ownFragile) {
-    boolean repeatable = isRepeatable(operation);
+    boolean draws = draws(operation);
     Slots after = Slots.NONE;
     for (int position = 0; position < items.size(); position++) {
       Item earlier = items.get(position);
-      if (!repeatable
-          || !earlier.repeatable()
+      if (draws
+          || earlier.draws()
           || earlier.variables().possible().meets(follows)
-          || fragile.get(position).meets(variables.possible())) {
+          || earlier.variables().possible().meets(variables.endpoints())
+          || guarded.get(position).meets(variables.possible())) {
         after = after.with(position);
       }
     }
 
     Slots predecessors = after;
+    Variables all = variables.join(Variables.reading(variables.endpoints()));
     items.add(
         numbering.item(
             items.size(),
-            id -> new Item(id, operation, variables, needs, predecessors, repeatable)));
-    fragile.add(ownFragile);
+            id -> new Item(id, operation, all, needs, predecessors, isRepeatable(operation), draws)));
+    guarded.add(ownFragile.plus(variables.endpoints()));
+    fragile = fragile.plus(ownFragile);
+  }
+
+  private static boolean draws(Operation operation) {
+    return switch (operation) {
+      case Operation.Test(var condition) -> !Evaluator.isDeterministic(condition);
+      case Operation.Assign(_, var value) -> !Evaluator.isDeterministic(value);
+      case Operation.Subquery _, Operation.Minus _ -> false;
+      default -> operation.blocks().stream().anyMatch(Block::draws);
+    };
   }
 
   private static boolean isRepeatable(Operation operation) {
     return switch (operation) {
-      case Operation.Test(var condition) -> Evaluator.isDeterministic(condition);
-      case Operation.Assign(_, var value) -> Evaluator.isDeterministic(value);
-      default -> operation.blocks().stream().allMatch(Block::repeatable);
+      case Operation.Service _ -> false;
+      case Operation.Subquery subquery when subquery.modifiers().stream().anyMatch(Chance::chooses) -> false;
+      default -> !draws(operation) && operation.blocks().stream().allMatch(Block::repeatable);
     };
   }
 }

@@ -41,7 +41,7 @@ final class CostModel {
             : plan.site().extend(item, flow.certain(), flow.possible(), sources);
     boolean joins = site != null;
     if (!joins) {
-      site = Site.start(item, flow.certain(), sources);
+      site = Site.start(item, flow.certain(), flow.possible().isEmpty(), sources);
     }
     Slots keys = Planner.keys(item, method, flow.possible());
     double keyCount = flow.distinct(keys);

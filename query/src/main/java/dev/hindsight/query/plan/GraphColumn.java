@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 final class GraphColumn {
   private final ShapeNumbers numbering;
   private final Variables.Analysis analysis;
+  private final Chance chance;
   private final Operand.Variable column;
   private final Set<Algebra> leaves;
   private final Slots substituted;
@@ -39,11 +40,13 @@ final class GraphColumn {
   GraphColumn(
       ShapeNumbers numbering,
       Variables.Analysis analysis,
+      Chance chance,
       Set<Algebra> leaves,
       Operand.Variable column,
       Slots substituted) {
     this.numbering = numbering;
     this.analysis = analysis;
+    this.chance = chance;
     this.leaves = leaves;
     this.column = column;
     this.substituted = substituted;
@@ -65,7 +68,7 @@ final class GraphColumn {
     // The body must not see the graph's name, so that joins it afterwards.
     Operand.Variable hidden = numbering.variable();
     return new Algebra.Extend(
-        new GraphColumn(numbering, analysis, leaves, hidden, substituted).placed(input),
+        new GraphColumn(numbering, analysis, chance, leaves, hidden, substituted).placed(input),
         column.slot(),
         hidden);
   }
@@ -75,7 +78,7 @@ final class GraphColumn {
       return joined(List.of(algebra));
     }
     return switch (algebra) {
-      case Algebra.Triple _ -> leaf(algebra);
+      case Algebra.Triple _, Algebra.Graph _ -> leaf(algebra);
       case Algebra.Closure _ -> joined(List.of(algebra));
       case Algebra.Join(var inputs) -> joined(inputs);
       case Algebra.Union(var inputs) ->
@@ -95,7 +98,7 @@ final class GraphColumn {
       case Algebra.Group group ->
           group.keys().isEmpty() ? totals(group) : grouped(group, group.aggregates());
       case Algebra.Window(var input, _, _) -> inEachGraph(algebra, input);
-      case Algebra.Values _, Algebra.Table _, Algebra.Service _, Algebra.Graph _ ->
+      case Algebra.Values _, Algebra.Table _, Algebra.Service _ ->
           throw new IllegalArgumentException("it is the same in every graph: " + algebra);
     };
   }
@@ -166,8 +169,8 @@ final class GraphColumn {
   /** Runs a body in each graph where a part of it has a solution. */
   private Algebra inEachGraph(Algebra body, Algebra part) {
     Algebra loop = leaf(body);
-    // On its own, the part would not see what an EXISTS substitutes.
-    return enclosingExists > 0 || !substituted.isEmpty()
+    // On its own, the part would not see what an EXISTS substitutes, or might come out otherwise.
+    return enclosingExists > 0 || !substituted.isEmpty() || !chance.isRepeatable(part)
         ? loop
         : new Algebra.Join(
             List.of(new Algebra.Group(placed(part), List.of(column.slot()), List.of()), loop));
@@ -212,12 +215,12 @@ final class GraphColumn {
   }
 
   /** Whether it has the same solutions in every graph. */
-  private static boolean ignoresGraph(Algebra algebra) {
+  private boolean ignoresGraph(Algebra algebra) {
     return switch (algebra) {
       case Algebra.Triple _, Algebra.Closure _ -> false;
-      case Algebra.Graph _ -> true;
+      case Algebra.Graph _ -> !chance.draws(algebra);
       default ->
-          algebra.operands().stream().allMatch(GraphColumn::ignoresGraph)
+          algebra.operands().stream().allMatch(this::ignoresGraph)
               && algebra.expressions().stream()
                   .allMatch(each -> !each.hasExists() && Evaluator.isDeterministic(each));
     };

@@ -7,6 +7,8 @@ package dev.hindsight.query.plan;
  * @param needs variables that must be certainly bound first
  * @param after positions in its block of items that must run first
  * @param repeatable whether it gives the same rows whenever and wherever it runs
+ * @param draws whether it {@linkplain Chance draws} for each row that it is given, and so keeps its
+ *     place among all the other items
  */
 record Item(
     int id,
@@ -14,7 +16,8 @@ record Item(
     Variables variables,
     Slots needs,
     Slots after,
-    boolean repeatable) {
+    boolean repeatable,
+    boolean draws) {
   /** Filters and assignments run as soon as they can, so a planner has nothing to choose. */
   boolean isEager() {
     return operation instanceof Operation.Test || operation instanceof Operation.Assign;

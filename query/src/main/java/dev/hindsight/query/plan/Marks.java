@@ -22,14 +22,6 @@ record Marks(ShapeNumbers numbering, BiConsumer<Integer, Expression.Exists> list
     };
   }
 
-  Algebra.SortKey lower(Algebra.SortKey key) {
-    return new Algebra.SortKey(lower(key.value()), key.descending());
-  }
-
-  Aggregate lower(Aggregate it) {
-    return it.with(it.slot(), lower(it.arguments()));
-  }
-
   private List<Expression> lower(List<Expression> expressions) {
     return expressions.stream().map(this::lower).toList();
   }

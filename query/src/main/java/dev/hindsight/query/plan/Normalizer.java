@@ -1,5 +1,7 @@
 package dev.hindsight.query.plan;
 
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -16,12 +18,14 @@ import java.util.Set;
 /**
  * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows. If
  * something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
- * earlier, the operand becomes a block of its own that hides them.
+ * earlier, the operand becomes a block of its own that hides them. An operand that
+ * {@linkplain Chance draws} becomes a subquery, unless nothing is joined before it.
  */
 final class Normalizer {
   private static final Algebra NOTHING = new Algebra.Join(List.of());
 
   private final Variables.Analysis analysis = new Variables.Analysis();
+  private final Chance chance = new Chance(analysis);
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
   private final ShapeNumbers numbering;
   private final ExistsCases existsCases;
@@ -43,7 +47,8 @@ final class Normalizer {
   }
 
   /** Adds the items of some algebra. Earlier items, or the input, may bind {@code outside}. */
-  private void flatten(BlockDraft draft, Algebra algebra, Slots outside, Context context) {
+  private void flatten(BlockDraft draft, Algebra algebra, Slots outside, Context around) {
+    Context context = draft.isEmpty() ? around : around.following();
     Variables variables = analysis.of(algebra);
     switch (algebra) {
       case Algebra.Triple(var subject, var predicate, var object) ->
@@ -53,7 +58,7 @@ final class Normalizer {
       case Algebra.Closure closure -> walk(draft, closure, context);
       case Algebra.Join(var inputs) -> {
         Slots earlier = outside;
-        for (Algebra input : inputs) {
+        for (Algebra input : bindersFirst(inputs)) {
           flatten(draft, input, earlier, context.knowing(variables.nodes()));
           earlier = earlier.plus(analysis.of(input).possible());
         }
@@ -71,10 +76,7 @@ final class Normalizer {
               ErrorCode.UNSUPPORTED,
               "inside EXISTS, a SERVICE that uses an outer variable may hold only patterns, and filters on their own variables; move the rest outside the SERVICE");
       case Algebra.Service service ->
-          draft.addDependent(
-              new Operation.Service(service),
-              variables,
-              Slots.of(service.endpoint()).plus(variables.possible()));
+          draft.addDependent(new Operation.Service(service), variables, variables.possible());
       case Algebra.Graph(Operand.Variable name, var input)
           when !graphLeaves.contains(algebra) && !isConjunctive(input, name) ->
           flatten(draft, inColumn(name, input, context), outside, context);
@@ -99,8 +101,32 @@ final class Normalizer {
     }
   }
 
+  /** The inputs of a join, each after those that may name its endpoints. */
+  private List<Algebra> bindersFirst(List<Algebra> inputs) {
+    List<Algebra> waiting = new ArrayList<>(inputs);
+    List<Algebra> ordered = new ArrayList<>();
+    while (!waiting.isEmpty()) {
+      int ready = IntStream.range(0, waiting.size()).filter(at -> isReady(waiting, at)).findFirst().orElse(0);
+      ordered.add(waiting.remove(ready));
+    }
+    return ordered;
+  }
+
+  private boolean isReady(List<Algebra> waiting, int at) {
+    Slots endpoints = analysis.of(waiting.get(at)).endpoints();
+    return endpoints.isEmpty()
+        || IntStream.range(0, waiting.size())
+            .noneMatch(other -> other != at && analysis.of(waiting.get(other)).possible().meets(endpoints));
+  }
+
   private void tail(
       BlockDraft draft, Algebra algebra, Algebra operand, Slots outside, Context context) {
+    boolean draws = chance.drawsForEachRow(algebra);
+    if (draws && !context.alone()) {
+      // Each of its solutions draws one value, however many rows it joins.
+      draft.add(subquery(algebra, algebra, List.of(), context), analysis.of(algebra));
+      return;
+    }
     Variables left = analysis.of(operand);
     Variables added = analysis.added(algebra);
     Slots visible = outside.minus(context.substituted());
@@ -110,19 +136,11 @@ final class Normalizer {
           analysis.of(algebra).join(Variables.bound(Slots.of(context.graph()))));
       return;
     }
-    if (algebra instanceof Algebra.Extend extend
-        && !visible.isEmpty()
-        && !extend.value().hasExists()
-        && !Evaluator.isDeterministic(extend.value())) {
-      // Each of its solutions draws one value, however many rows it joins.
-      draft.add(subquery(algebra, algebra, List.of(), context), analysis.of(algebra));
-      return;
-    }
-    flatten(draft, operand, outside, context);
+    flatten(draft, operand, outside, draws ? context.counting() : context);
     switch (algebra) {
       case Algebra.LeftJoin(_, var right, var conditions) -> {
         BlockDraft inner = new BlockDraft(numbering);
-        flatten(inner, right, left.possible(), context.knowing(left.nodes()));
+        flatten(inner, right, left.possible(), (draws ? context.counting() : context).extending(left));
         Variables both = left.join(analysis.of(right));
         conditions.forEach(condition -> test(inner, condition, both, context));
         draft.addTail(new Operation.Extension(inner.finish()), added, left);
@@ -135,7 +153,7 @@ final class Normalizer {
                   block(right, context.unjoined()), numbering.variable().slot(), false),
               added,
               left);
-        } else if (others.mentioned().meets(context.substituted())) {
+        } else if (others.mentioned().plus(others.endpoints()).meets(context.substituted())) {
           subtractByRow(draft, right, left, context);
         } else if (left.possible().meets(others.possible())) {
           draft.addTail(
@@ -175,7 +193,7 @@ final class Normalizer {
       Block match = block(new Algebra.Filter(right, List.of(isBound)), context.unjoined());
       draft.addTail(
           new Operation.Exists(match, mark.slot(), null),
-          Variables.bound(Slots.of(mark)).join(Variables.reading(others.mentioned())),
+          Variables.bound(Slots.of(mark)).join(others.read()),
           left);
       test(
           draft,
@@ -192,7 +210,7 @@ final class Normalizer {
       draft.addTail(
           new Operation.Exists(
               existsCases.of(pattern, left, context), numbering.variable().slot(), !negated),
-          Variables.reading(analysis.of(pattern).mentioned()),
+          analysis.of(pattern).read(),
           left);
     } else {
       Expression plain = withMarks(draft, condition, left, context);
@@ -210,13 +228,13 @@ final class Normalizer {
                     new Operation.Exists(
                         existsCases.of(exists.pattern(), left, context), mark, null),
                     Variables.bound(Slots.NONE.with(mark))
-                        .join(Variables.reading(analysis.of(exists.pattern()).mentioned())),
+                        .join(analysis.of(exists.pattern()).read()),
                     left))
         .lower(expression);
   }
 
   private Algebra inColumn(Operand.Variable graph, Algebra input, Context context) {
-    return new GraphColumn(numbering, analysis, graphLeaves, graph, context.substituted())
+    return new GraphColumn(numbering, analysis, chance, graphLeaves, graph, context.substituted())
         .rewrite(input);
   }
 
@@ -242,15 +260,32 @@ final class Normalizer {
           named);
     }
     if (name instanceof Operand.Variable(int slot) && !input.equals(NOTHING)) {
-      int parameter = numbering.parameter();
-      Block body = block(input, context.inGraph(new Operand.Parameter(parameter)));
-      draft.addDependent(
-          new Operation.PerGraph(slot, parameter, body),
-          analysis.of(input).join(Variables.reading(named.certain())),
-          named.certain());
+      Variables variables = analysis.of(input).join(Variables.reading(named.certain()));
+      draft.addDependent(perGraph(slot, input, variables, context), variables, named.certain());
     } else {
       flatten(draft, input, outside, context.inGraph(name));
     }
+  }
+
+  private Operation perGraph(int slot, Algebra input, Variables variables, Context context) {
+    int parameter = numbering.parameter();
+    Operand graph = new Operand.Parameter(parameter);
+    if (chance.isRepeatable(input)) {
+      return new Operation.PerGraph(
+          slot, parameter, block(input, context.following().inGraph(graph)));
+    }
+    // A graph may come in many batches, and a subquery keeps its solutions from one to the next.
+    Slots substituted = context.substituted().and(variables.mentioned());
+    Block body = block(input, context.apart(substituted).inGraph(graph));
+    BlockDraft once = new BlockDraft(numbering);
+    once.add(new Operation.PerGraph(slot, parameter, body), variables);
+    return new Operation.Subquery(
+        once.finish(), List.of(), given(substituted, variables).with(slot), Slots.NONE);
+  }
+
+  /** What a subquery reads from outside. */
+  private static Slots given(Slots substituted, Variables variables) {
+    return substituted.plus(variables.endpoints().minus(variables.possible()));
   }
 
   private Algebra anyTriple() {
@@ -263,6 +298,16 @@ final class Normalizer {
     Algebra[] rest = {top};
     Marks marks =
         new Marks(numbering, (slot, exists) -> rest[0] = new Algebra.Extend(rest[0], slot, exists));
+    // Sorts and groups may evaluate an expression many times, so they are given its drawn value.
+    UnaryOperator<Expression> lowered =
+        value -> {
+          if (Evaluator.isDeterministic(value)) {
+            return marks.lower(value);
+          }
+          Operand.Variable drawn = numbering.variable();
+          rest[0] = new Algebra.Extend(rest[0], drawn.slot(), value);
+          return drawn;
+        };
     while (rest[0] instanceof Algebra.Window
         || rest[0] instanceof Algebra.Distinct
         || rest[0] instanceof Algebra.Project) {
@@ -271,10 +316,10 @@ final class Normalizer {
     }
     if (rest[0] instanceof Algebra.Order(var input, var keys)) {
       rest[0] = input;
-      modifiers.add(new Algebra.Order(input, keys.stream().map(marks::lower).toList()));
+      modifiers.add(new Algebra.Order(input, keys.stream().map(key -> new Algebra.SortKey(lowered.apply(key.value()), key.descending())).toList()));
     } else if (rest[0] instanceof Algebra.Group(var input, var keys, var aggregates)) {
       rest[0] = input;
-      modifiers.add(new Algebra.Group(input, keys, aggregates.stream().map(marks::lower).toList()));
+      modifiers.add(new Algebra.Group(input, keys, aggregates.stream().map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList())).toList()));
     }
     return subquery(top, rest[0], modifiers, context);
   }
@@ -283,14 +328,12 @@ final class Normalizer {
       Algebra whole, Algebra body, List<Algebra> modifiers, Context context) {
     Slots substituted = context.substituted().and(analysis.of(whole).mentioned());
     Block rows = block(body, context.apart(substituted));
+    Slots given = given(substituted, analysis.of(whole));
     // Which rows a LIMIT keeps depends on all the others.
     boolean seedable =
-        substituted.isEmpty()
-            && rows.repeatable()
-            && SubqueryModifiers.areDeterministic(modifiers)
-            && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
-    return new Operation.Subquery(
-        rows, modifiers, substituted, seedable ? analysis.of(whole).certain() : Slots.NONE);
+        given.isEmpty() && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
+    Slots seeds = chance.boundAtEachDraw(whole, analysis.of(whole).certain());
+    return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE);
   }
 
   private void walk(BlockDraft draft, Algebra.Closure closure, Context context) {
@@ -308,13 +351,16 @@ final class Normalizer {
       nodes = inColumn(graph, nodes, apart);
     }
     Slots graph = Slots.of(context.graph());
+    // With a substituted value at one end, a walk of no steps needs no term of the graph.
+    Slots outer = Slots.of(closure.subject(), closure.object());
+    Slots unchecked = outer.meets(context.substituted()) ? outer : context.nodes();
     draft.addNeeding(
         new Operation.Walk(
             closure,
             block(step, apart.knowing(ends)),
             block(closure.reflexive() ? nodes : step, apart),
             block(closure.reflexive() ? nodes : NOTHING, apart),
-            context.nodes(),
+            unchecked,
             graph),
         analysis.of(closure).join(Variables.bound(graph)),
         GraphColumn.findsItsGraph(closure, context.substituted()) ? Slots.NONE : graph);
@@ -342,7 +388,8 @@ final class Normalizer {
       case Algebra.Filter(var input, var conditions) ->
           isConjunctive(input, graph)
               && !analysis.mentioned(conditions).has(graph)
-              && conditions.stream().noneMatch(Expression::hasExists);
+              && conditions.stream().noneMatch(Expression::hasExists)
+              && !chance.drawsForEachRow(algebra);
       default -> false;
     };
   }

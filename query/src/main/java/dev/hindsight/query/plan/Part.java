@@ -44,7 +44,7 @@ record Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
         boolean travels =
             mode != null
                 && (mode == PlanBuilder.Mode.FRAGMENTS || item.operation() instanceof Pattern);
-        Site site = travels ? Site.start(item, bound.certain(), sources) : null;
+        Site site = travels ? Site.start(item, bound.certain(), bound.unit(), sources) : null;
         parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
         open = mode == PlanBuilder.Mode.FRAGMENTS && whole ? site : null;
       }

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.operators.OnceOperator;
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
 
@@ -110,7 +111,7 @@ public final class PlanBuilder {
     List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
 
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
-    boolean distinct = demand.distinct() && block.repeatable();
+    boolean distinct = demand.distinct() && !block.draws();
     Slots live = demand.live();
     for (int at = parts.size() - 1; at >= 0; at--) {
       Part part = parts.get(at);
@@ -268,11 +269,13 @@ public final class PlanBuilder {
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
       case Operation.Exists(Block pattern, int mark, var keep) ->
           exists(block(pattern, many, RowDemand.all(Slots.NONE, true)), mark, keep);
-      case Operation.Minus(Block right, Slots shared) ->
-          new Plan.Minus(
-              new Plan.Distinct(
-                  block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray()),
-              shared.toArray());
+      case Operation.Minus(Block right, Slots shared) -> {
+        Plan rows =
+            new Plan.Distinct(
+                block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray());
+        yield new Plan.Minus(
+            item.repeatable() ? rows : once(rows, Slots.NONE, shared, false), shared.toArray());
+      }
       case Operation.Union(var branches) ->
           new Plan.Union(
               branches.stream()
@@ -293,39 +296,8 @@ public final class PlanBuilder {
       }
       case Operation.Values(var table, _) ->
           new Plan.External(Operators.table((Algebra.Table) table));
-      case Operation.Subquery subquery -> {
-        Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
-        Slots seeds = subquery.seeded(method, bound.certain());
-        if (!seeds.isEmpty()) {
-          yield new Plan.Seeded(
-              subquery(
-                  subquery.given(seeds),
-                  0,
-                  RowDemand.all(visible, demand.distinct()),
-                  Long.MAX_VALUE),
-              seeds.toArray(),
-              visible.toArray());
-        }
-        if (!subquery.substituted().isEmpty()) {
-          yield new Plan.Correlated(
-              subquery(subquery, 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE),
-              subquery.substituted().toArray(),
-              visible.toArray());
-        }
-        yield bound.unit()
-            ? subquery(
-                subquery,
-                0,
-                new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets()),
-                Long.MAX_VALUE)
-            : new Plan.HashJoin(
-                subquery(subquery, 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE),
-                visible.toArray());
-      }
-      case Operation.Service(var service) ->
-          new Plan.External(
-              leaves.service(
-                  service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
+      case Operation.Subquery subquery -> joined(item, subquery, method, bound, demand);
+      case Operation.Service(var service) -> service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
             exists(block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), slots++, true);
@@ -340,6 +312,50 @@ public final class PlanBuilder {
       case Operation.PerGraph(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, block(body, many, all));
     };
+  }
+
+  /** A subquery, joined to the rows before it. */
+  private Plan joined(
+      Item item, Operation.Subquery subquery, Choices.Method method, Bound bound, RowDemand demand) {
+    Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
+    Slots seeds = subquery.seeded(method, bound.certain());
+    Slots keys = seeds.plus(subquery.substituted());
+    if (bound.unit() && keys.isEmpty()) {
+      RowDemand own = new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets());
+      return subquery(subquery, 0, own, Long.MAX_VALUE);
+    }
+    Plan rows =
+        subquery(
+            subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
+    if (!item.repeatable()) {
+      return once(rows, keys, visible, !seeds.isEmpty());
+    }
+    if (keys.isEmpty()) {
+      return new Plan.HashJoin(rows, visible.toArray());
+    }
+    return seeds.isEmpty()
+        ? new Plan.Correlated(rows, keys.toArray(), visible.toArray())
+        : new Plan.Seeded(rows, keys.toArray(), visible.toArray());
+  }
+
+  /** An endpoint that gets no keys is asked once, however many batches are joined to it. */
+  private Plan service(Item item, Algebra.Service service, Bound bound, RowDemand demand) {
+    Slots own = item.variables().possible();
+    if (bound.unit() || bound.possible().meets(own)) {
+      return new Plan.External(
+          leaves.service(
+              service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
+    }
+    Plan call =
+        new Plan.External(
+            leaves.service(service, new Leaves.ServiceUse(true, Long.MAX_VALUE, false)));
+    return once(call, Slots.of(service.endpoint()), own.and(demand.live()), false);
+  }
+
+  /** What is not repeatable never runs twice on the same keys, nor on different replicas. */
+  private Plan once(Plan body, Slots keys, Slots joined, boolean together) {
+    return new Plan.External(
+        new OnceOperator(body, keys.toArray(), joined.toArray(), slots++, together));
   }
 
   private Plan subquery(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {

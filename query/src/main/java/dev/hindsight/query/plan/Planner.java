@@ -86,13 +86,20 @@ public final class Planner {
         shapeClass,
         estimates,
         (plan, legal) -> {
-          Choices.Move move = fixed.blocks().get(plan.block().id()).get(plan.placed().size());
+          requireFit(fixed.blocks().size() == outline.blocks());
+          List<Choices.Move> moves = fixed.blocks().get(plan.block().id());
+          requireFit(moves.size() == plan.block().items().size());
+          Choices.Move move = moves.get(plan.placed().size());
           Option option = new Option(move.position(), move.method());
-          if (!legal.contains(option)) {
-            throw new IllegalArgumentException("the plan is not one of this shape");
-          }
+          requireFit(legal.contains(option));
           return List.of(option);
         });
+  }
+
+  private static void requireFit(boolean fits) {
+    if (!fits) {
+      throw new IllegalArgumentException("the plan is not one of this shape");
+    }
   }
 
   /** A plan that promises under half the work of a given one, if there is one. */

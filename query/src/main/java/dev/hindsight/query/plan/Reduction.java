@@ -19,8 +19,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
   private static final long MAX_SORTED_ROWS = 10_000;
 
   static boolean applies(Algebra modifier, long needed, Site site) {
-    return SubqueryModifiers.expressions(modifier).stream().allMatch(Evaluator::isDeterministic)
-        && switch (modifier) {
+    return switch (modifier) {
           case Algebra.Order _ -> needed <= MAX_SORTED_ROWS;
           // Two stores may hold one triple, which their counts would not show.
           case Algebra.Group group ->

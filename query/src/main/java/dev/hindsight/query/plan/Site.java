@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param variables those that the fragment has, as keys or from its items
  */
 record Site(long stores, @Nullable Operand subject, Slots variables) {
-  /** The site that an item starts, or null if it runs at the gateway. */
-  static @Nullable Site start(Item item, Slots certain, Sources sources) {
+  /**
+   * The site that an item starts, or null if it runs at the gateway.
+   *
+   * @param once whether its fragment would be sent only once. Otherwise each batch may go to
+   *     another replica, so what is not repeatable stays at the gateway.
+   */
+  static @Nullable Site start(Item item, Slots certain, boolean once, Sources sources) {
     if (sources.isLocal(item.id())) {
       return null;
     }
@@ -27,6 +32,9 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
           null;
       case Operation.Subquery subquery when SubqueryModifiers.mayNeedDisk(subquery.modifiers()) ->
           null;
+      case Operation.Subquery subquery
+          when once && subquery.substituted().isEmpty() && isOneShard(stores, sources) && canTravel(subquery.body(), Slots.NONE) ->
+          new Site(stores, null, item.variables().mentioned());
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
           new Site(stores, null, item.variables().mentioned());
@@ -75,7 +83,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
   private static boolean canTravel(Item item, Slots certain) {
     return item.repeatable()
         && switch (item.operation()) {
-          case Operation.Service _, Operation.GraphNames _, Operation.PerGraph _ -> false;
+          case Operation.GraphNames _, Operation.PerGraph _ -> false;
           case Operation.Values(Algebra.Table _, _) -> false;
           // From no bound end, a walk of no steps starts at every term of every store.
           case Operation.Walk walk
@@ -83,8 +91,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
               false;
           case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
           case Operation.Subquery subquery ->
-              canTravel(subquery.body(), Slots.NONE)
-                  && SubqueryModifiers.areDeterministic(subquery.modifiers());
+              canTravel(subquery.body(), Slots.NONE);
           case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
           default ->
               item.operation().blocks().stream()

@@ -18,12 +18,6 @@ final class SubqueryModifiers {
     return modifier.expressions();
   }
 
-  static boolean areDeterministic(List<Algebra> modifiers) {
-    return modifiers.stream()
-        .flatMap(modifier -> modifier.expressions().stream())
-        .allMatch(Evaluator::isDeterministic);
-  }
-
   /** Whether they hold every row that they give, and no LIMIT bounds those. Only gateways spill. */
   static boolean mayNeedDisk(List<Algebra> modifiers) {
     for (Algebra modifier : modifiers) {
@@ -88,11 +82,10 @@ final class SubqueryModifiers {
   }
 
   private static boolean ignoresRepeats(Aggregate aggregate) {
-    return aggregate.arguments().stream().allMatch(Evaluator::isDeterministic)
-        && (aggregate.distinct()
+    return aggregate.distinct()
             || switch (aggregate.kind()) {
               case MIN, MAX, SAMPLE -> true;
               default -> false;
-            });
+            };
   }
 }

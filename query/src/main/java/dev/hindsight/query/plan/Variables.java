@@ -13,11 +13,16 @@ import java.util.stream.IntStream;
  *
  * @param certain bound in every solution
  * @param possible bound in some
- * @param mentioned used at all, also inside expressions and negations
+ * @param mentioned used, also inside expressions and negations, other than as an endpoint
  * @param nodes always bound to a subject or an object of the active graph
+ * @param endpoints what a SERVICE in it needs from outside, to know its endpoint
  */
-record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
+record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Slots endpoints) {
   static final Variables NONE = bound(Slots.NONE);
+
+  Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
+    this(certain, possible, mentioned, nodes, Slots.NONE);
+  }
 
   static Variables bound(Slots slots) {
     return new Variables(slots, slots, slots, Slots.NONE);
@@ -31,12 +36,18 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
     return new Variables(Slots.NONE, Slots.NONE, slots, Slots.NONE);
   }
 
+  /** What is left of these where the solutions are only tested. */
+  Variables read() {
+    return new Variables(Slots.NONE, Slots.NONE, mentioned, Slots.NONE, endpoints);
+  }
+
   Variables join(Variables other) {
     return new Variables(
         certain.plus(other.certain),
         possible.plus(other.possible),
         mentioned.plus(other.mentioned),
-        nodes.plus(other.nodes));
+        nodes.plus(other.nodes),
+ endpoints.plus(other.endpoints).minus(certain).minus(other.certain));
   }
 
   Variables union(Variables other) {
@@ -44,12 +55,13 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
         certain.and(other.certain),
         possible.plus(other.possible),
         mentioned.plus(other.mentioned),
-        nodes.and(other.nodes));
+        nodes.and(other.nodes),
+ endpoints.plus(other.endpoints));
   }
 
   /** A selected variable is in scope even if nothing binds it, since an EXISTS may. */
   Variables project(Slots slots) {
-    return new Variables(certain.and(slots), slots, slots, nodes.and(slots));
+    return new Variables(certain.and(slots), slots, slots, nodes.and(slots), endpoints.and(slots));
   }
 
   /** Works these out for algebra, each piece once. */
@@ -66,17 +78,21 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
     }
 
     Slots mentioned(List<Expression> expressions) {
-      Slots slots = Slots.NONE;
+      return read(expressions).mentioned();
+    }
+
+    private Variables read(List<Expression> expressions) {
+      Variables all = NONE;
       for (Expression expression : expressions) {
-        slots =
-            slots.plus(
+        all =
+            all.join(
                 switch (expression) {
-                  case Operand operand -> Slots.of(operand);
-                  case Expression.Call call -> mentioned(call.arguments());
-                  case Expression.Exists(Algebra pattern) -> of(pattern).mentioned();
+                  case Operand operand -> reading(Slots.of(operand));
+                  case Expression.Call call -> read(call.arguments());
+                  case Expression.Exists(Algebra pattern) -> of(pattern).read();
                 });
       }
-      return slots;
+      return all;
     }
 
     /** What a filter, OPTIONAL, MINUS or BIND adds to its left operand. */
@@ -84,16 +100,16 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
       return switch (algebra) {
         case Algebra.LeftJoin(_, var right, var conditions) ->
             maybe(of(right).possible())
-                .join(reading(of(right).mentioned().plus(mentioned(conditions))));
-        case Algebra.Minus(_, var right) -> reading(of(right).mentioned());
-        case Algebra.Filter(_, var conditions) -> reading(mentioned(conditions));
+                .join(of(right).read()).join(read(conditions));
+        case Algebra.Minus(_, var right) -> of(right).read();
+        case Algebra.Filter(_, var conditions) -> read(conditions);
         case Algebra.Extend(var input, int slot, var value) -> {
           boolean total =
               value instanceof Expression.Exists
                   || (value instanceof Operand operand
                       && of(input).certain().containsAll(Slots.of(operand)));
           Slots target = Slots.NONE.with(slot);
-          yield (total ? bound(target) : maybe(target)).join(reading(mentioned(List.of(value))));
+          yield (total ? bound(target) : maybe(target)).join(read(List.of(value)));
         }
         default -> throw new IllegalArgumentException("it has no left operand: " + algebra);
       };
@@ -130,11 +146,11 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes) {
             bound(Slots.of(table.total())).join(maybe(Slots.of(table.slots())));
         case Algebra.Graph(var name, var input) -> {
           Variables inner = of(input).join(bound(Slots.of(name)));
-          yield new Variables(inner.certain, inner.possible, inner.mentioned, Slots.NONE);
+          yield new Variables(inner.certain, inner.possible, inner.mentioned, Slots.NONE, inner.endpoints);
         }
         case Algebra.Service service ->
             maybe(Slots.of(service.variables().values()))
-                .join(reading(Slots.of(service.endpoint()).plus(Slots.of(service.sensitive()))));
+                .join(new Variables(Slots.NONE, Slots.NONE, Slots.of(service.sensitive()), Slots.NONE, Slots.of(service.endpoint())));
         case Algebra.Group(var input, var keys, var aggregates) ->
             of(input)
                 .project(Slots.of(keys))

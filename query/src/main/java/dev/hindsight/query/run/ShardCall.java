@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.operators.Footprint;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
@@ -276,6 +277,11 @@ final class ShardCall {
       delivered = new Delivered(fragment, run.federation().scratch());
     } else if (winner.opens) {
       restarts++;
+      // Only a last page says what was read, so nothing tells what the earlier rows depend on.
+      Footprint footprint = run.footprint();
+      if (footprint != null) {
+        footprint.overflow();
+      }
       if (!delivered.startAfresh()) {
         throw cutShort("a copy was lost midway, and the gateway had no room to note its rows");
       }

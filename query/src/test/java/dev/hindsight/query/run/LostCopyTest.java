@@ -1,5 +1,11 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.operators.fragment.FragmentRequests.Header;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Decoder;
+import java.nio.ByteBuffer;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -42,6 +48,7 @@ class LostCopyTest implements Network {
   private TestFederation first;
   private TestFederation second;
   private String reading = "";
+  private boolean losesCopyAfterShortPage;
 
   @BeforeEach
   void open() {
@@ -95,6 +102,21 @@ class LostCopyTest implements Network {
     assertEquals(ErrorCode.STORE_UNREACHABLE, failure.code());
   }
 
+  @Test
+  void rowsFromALostCopyAreNotCachedOnTheWordOfTheNext() {
+    insert(3000);
+    Quad other = TestFederation.quad(0, "s", "q", "v");
+    first.insert(0, List.of(other));
+    second.insert(0, List.of(other));
+    Query query =
+        first.query(
+            Queries.parse("SELECT ?s { ?s <urn:p> ?o OPTIONAL { ?s <urn:x:q> ?v } } LIMIT 10", null)).watched();
+    losesCopyAfterShortPage = true;
+
+    assertEquals(10, select(query, 64, false).size());
+    assertTrue(requireNonNull(query.footprint()).isTooLarge());
+  }
+
   private void insert(int count) {
     first.insert(0, quads(0, count / 2));
     first.insert(0, quads(count / 2, count));
@@ -115,6 +137,10 @@ class LostCopyTest implements Network {
 
   /** Streams a result that cannot start again, and swaps the copies at some numbers of rows. */
   private List<List<Term>> select(String text, int pageRows, boolean pause, Integer... losses) {
+    return select(first.query(Queries.parse(text, null)), pageRows, pause, losses);
+  }
+
+  private List<List<Term>> select(Query query, int pageRows, boolean pause, Integer... losses) {
     Deque<Integer> due = new ArrayDeque<>(List.of(losses));
     TestFederation.Rows rows = new TestFederation.Rows();
     ResultSink sink =
@@ -136,7 +162,6 @@ class LostCopyTest implements Network {
           }
         };
     reviveAll();
-    Query query = first.query(Queries.parse(text, null));
     Outline outline = Outline.of(query.shape());
     first.run(
         new QueryEngine(
@@ -168,6 +193,12 @@ class LostCopyTest implements Network {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
+    if (losesCopyAfterShortPage && service == Service.FRAGMENT) {
+      losesCopyAfterShortPage = false;
+      var reply = call(node, service, withShortPage(request), timeoutMillis);
+      copy(node).kill(node);
+      return reply;
+    }
     return copy(node)
         .call(node, service, request, timeoutMillis)
         .thenApplyAsync(
@@ -176,6 +207,17 @@ class LostCopyTest implements Network {
               return reply;
             },
             first.loops());
+  }
+
+  /** Has a first page end after a few rows, as one that is cut by time does. */
+  private static byte[] withShortPage(byte[] request) {
+    Decoder in = new Decoder(request);
+    in.number();
+    Header old = Header.read(in);
+    int start = old.write(new Encoder()).size();
+    Header header = new Header(old.shard(), old.version(), old.lastCommit(), 3, old.quietEntries(), old.millisLeft(), old.nowMillis(), old.footprint(), old.ofLongQuery());
+    byte[] head = header.write(new Encoder()).toBytes();
+    return ByteBuffer.allocate(head.length + request.length - start).put(head).put(request, start, request.length - start).array();
   }
 
   @Override

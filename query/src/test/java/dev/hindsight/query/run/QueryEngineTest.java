@@ -57,6 +57,24 @@ class QueryEngineTest {
   }
 
   @Test
+  void aPathOfNoStepsInsideOptionalNeedsATermOfTheGraph() {
+    insert(0, "a p b", "c q 1", "d q 2");
+      for (String path : List.of(":p*", ":p?", ":q*", "^:p*")) {
+        String optional = ":a :p ?b OPTIONAL { VALUES ?x { :absent } ?x " + path + " ?e } ";
+        check("SELECT ?o { " + optional + "?x :q ?o . [] :p ?w }", "1", "2");
+        check("SELECT ?o { " + optional + "?x :q ?o }", "1", "2");
+    }
+  }
+
+  @Test
+  void aPathOfNoStepsReachesASubstitutedValueFromEitherEnd() {
+    insert(0, "a p b");
+    for (String path : List.of("?y :p* ?x", "?x :p* ?y", "?y !:p* ?x")) {
+      check("SELECT ?x { VALUES ?x { :z } FILTER EXISTS { VALUES ?y { :z } " + path + " } }", "z");
+    }
+  }
+
+  @Test
   void aWideUnionAsksForSomeHundredBranchesAtATime() {
     insert(0, "a p 1");
     insert(1, "a p 2");
