@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.differential;
 
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -44,6 +45,9 @@ class DifferentialTest {
   private static final int CORRELATED_PER_WORLD = 30;
 
   private static final int REWRITTEN_PER_WORLD = Integer.getInteger("rewritten", 20);
+
+  /** Queries that draw or choose. Any answer that one evaluation could give is right. */
+  private static final int UNREPEATABLE_PER_WORLD = Integer.getInteger("unrepeatable", 20);
 
   private static final int PLANS_PER_QUERY = 2;
 
@@ -120,7 +124,7 @@ class DifferentialTest {
         seed < 0
             ? new int[] {1, 1, 1}
             : random.ints(1 + random.nextInt(World.GRAPHS), 1, 4).toArray();
-    try (TestFederation federation = new TestFederation(folder.resolve("world-" + seed), shards)) {
+    try (TestFederation federation = TestFederation.withUnlikeReplicas(folder.resolve("world-" + seed), shards)) {
       for (int graph = 0; graph < World.GRAPHS; graph++) {
         Term name = World.graph(graph);
         List<Quad> quads = world.quads().stream().filter(it -> it.graph().equals(name)).toList();
@@ -144,6 +148,28 @@ class DifferentialTest {
         String where =
             "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
         check(federation, world, query, new SplittableRandom(random.nextLong()), where);
+      }
+      for (int i = 0; i < UNREPEATABLE_PER_WORLD && failures.size() < 500; i++) {
+        RandomQuery.Drawn query = new RandomQuery(random, world).drawUnrepeatable();
+        checkAllowed(federation, world, query, new SplittableRandom(random.nextLong()), seed);
+      }
+    }
+  }
+
+  private void checkAllowed(
+      TestFederation federation, World world, RandomQuery.Drawn query, SplittableRandom plans, int seed) {
+    ParsedQuery parsed = Queries.parse(query.text(), null);
+    Set<String> allowed = Specification.allowedAnswers(world, parsed).orElse(null);
+    tally(allowed == null ? "too many choices" : "unrepeatable cases").increment();
+    for (int plan = 0; allowed != null && plan <= PLANS_PER_QUERY; plan++) {
+      String actual =
+          plan == 0
+              ? outcome(() -> federation.selectOnCopy(parsed, Query.ALL_STORES, plans), query)
+              : outcome(() -> federation.select(parsed, plans), query);
+      if (!allowed.contains(actual)) {
+        failures.add(
+            "world %s: %s\nexpected one of %s\nbut got  %s\n%s".formatted(seed, query.text(), allowed.stream().limit(8).toList(), actual, world));
+        return;
       }
     }
   }

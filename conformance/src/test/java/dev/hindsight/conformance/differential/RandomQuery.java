@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /**
  * Draws queries from the grammar whose answers the specification fixes: a LIMIT follows a total
  * order, GROUP_CONCAT is only measured, and EXISTS never assigns a variable of the outer query.
+ * Only {@link #drawUnrepeatable} leaves the engine a choice.
  */
 final class RandomQuery {
   /** The dataset clause is apart, since the judges are given their dataset ready-made. */
@@ -33,6 +34,9 @@ final class RandomQuery {
   private int assigned;
   private int budget;
   private boolean inExists;
+
+  /** How many more groups may draw or choose. */
+  private int unrepeatable;
 
   /** The variables that the group being written has in scope so far. */
   private List<String> scope = new ArrayList<>();
@@ -108,6 +112,57 @@ final class RandomQuery {
           default -> before + " GRAPH " + (oneIn(6) ? variable() : "?g") + " " + body;
         };
     return new Drawn("SELECT ?a ?b ?c ?d ?e ?g ?z0 ?z1", "", " WHERE { " + where + " }", false);
+  }
+
+  /**
+   * A query that draws or chooses somewhere. A new id is in ?u, which nothing else reads, and the
+   * answer tells only how many rows share each.
+   */
+  Drawn drawUnrepeatable() {
+    budget = random.nextInt(5);
+    unrepeatable = random.nextInt(2);
+    String before = triple() + (oneIn(3) ? " " + element(false) : "");
+    String inner = unrepeatableGroup();
+    for (int depth = random.nextInt(3); depth > 0; depth--) {
+      inner =
+          switch (random.nextInt(8)) {
+            case 0 -> "{ " + inner + " UNION " + group() + " }";
+            case 1 -> "{ " + triple() + pick(" ", " OPTIONAL ", " MINUS ") + inner + " }";
+            case 2 -> "{ " + inner + " " + pick(triple(), "OPTIONAL { " + triple() + " }") + " }";
+            case 3 -> "{ GRAPH " + pick(graph(), bind("?g")) + " " + inner + " }";
+            case 4 -> "{ SELECT " + pick("", "DISTINCT ") + "* " + inner + " }";
+            case 5 -> "{ " + inner + " FILTER(" + condition(1, false) + ") }";
+            default -> inner;
+          };
+    }
+    String where =
+        before + pick(" ", " ", " ", " OPTIONAL ", " MINUS ") + inner + (oneIn(3) ? " " + element(false) : "");
+    String shown = oneIn(3) ? known() : String.join(" ", scope.stream().distinct().toList());
+    return where.contains("?u")
+        ? new Drawn(
+            "SELECT ?n (COUNT(*) AS ?ids)",
+            "",
+            " { SELECT (COUNT(*) AS ?n) { " + where + " } GROUP BY ?u } GROUP BY ?n",
+            false)
+        : new Drawn(pick("SELECT ?e ", "SELECT DISTINCT ?e ") + shown.replace("?e", ""), "", " { " + where + " }", false);
+  }
+
+  private String unrepeatableGroup() {
+    String key = bind(known());
+    String value = bind(key.equals("?a") ? "?b" : "?a");
+    String more = oneIn(4) ? pick(triple(), "OPTIONAL { " + triple() + " }", "MINUS " + hidden()) : "";
+    String rows = key + " " + predicate() + " " + value + " . " + more;
+    return switch (random.nextInt(7)) {
+      case 0, 1 -> "{ " + rows + " BIND(" + pick("UUID()", "BNODE()") + " AS ?u) }";
+      case 2 -> "{ " + rows + pick(" FILTER(RAND() < 0.5)", " FILTER EXISTS { FILTER(RAND() > 0.5) }") + " }";
+      case 3 -> "{ " + rows + " OPTIONAL { " + triple() + " FILTER(RAND() < 0.5) } }";
+      case 4, 5 ->
+          "{ SELECT " + key + " " + value + " { " + rows + " }" + pick(" LIMIT 1", " LIMIT 2", " OFFSET 1") + " }";
+      default -> {
+        String aggregate = pick("SAMPLE(" + value + ")", "GROUP_CONCAT(STR(" + value + "))");
+        yield "{ SELECT " + key + assignment(aggregate, scope) + " { " + rows + " } GROUP BY " + key + " }";
+      }
+    };
   }
 
   private String select() {
@@ -230,6 +285,10 @@ final class RandomQuery {
   }
 
   private String element(boolean first) {
+    if (unrepeatable > 0 && oneIn(3)) {
+      unrepeatable--;
+      return unrepeatableGroup();
+    }
     int choice = (--budget < 0 || (first && !oneIn(3))) ? random.nextInt(10) : random.nextInt(26);
     return switch (choice) {
       case 9, 10 -> subject() + " " + path(2) + " " + object() + " .";

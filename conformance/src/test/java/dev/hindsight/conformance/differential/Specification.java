@@ -38,6 +38,7 @@ import java.util.stream.Stream;
  */
 final class Specification implements Scope {
   private static final int MAX_ROWS = 3_000;
+  private static final int MAX_WAYS = 600;
 
   /** The case is too large to be worth judging. */
   private static final class TooLarge extends RuntimeException {}
@@ -46,18 +47,44 @@ final class Specification implements Scope {
   private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
   private final World world;
   private final ParsedQuery query;
+  private final Odometer choices;
 
   /** The active graph, and the values that EXISTS has substituted for variables. */
   private record Context(List<int[]> triples, int[] substituted) {}
 
-  private Specification(World world, ParsedQuery query) {
+  private Specification(World world, ParsedQuery query, Odometer choices) {
     this.world = world;
+    this.choices = choices;
     this.query = query;
   }
 
   /** The rows, with null for unbound; or empty if there are too many on the way. */
   static Optional<List<List<Term>>> answer(World world, ParsedQuery query) {
-    Specification run = new Specification(world, query);
+    return answer(world, query, new Odometer());
+  }
+
+  /**
+   * The {@link #text} of every answer that is allowed, where the query leaves a choice; or empty if
+   * there are too many ways to choose. RAND() is taken to be 0 or 1.
+   */
+  static Optional<Set<String>> allowedAnswers(World world, ParsedQuery query) {
+    Set<String> answers = new TreeSet<>();
+    Odometer choices = new Odometer();
+    for (int ways = 0; ways < MAX_WAYS; ways++) {
+      List<List<Term>> rows = answer(world, query, choices).orElse(null);
+      if (rows == null) {
+        break;
+      }
+      answers.add(text(rows, false));
+      if (!choices.advance()) {
+        return Optional.of(answers);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<List<List<Term>>> answer(World world, ParsedQuery query, Odometer choices) {
+    Specification run = new Specification(world, query, choices);
     Context context =
         new Context(run.graph(query.dataset().defaultGraphs()), new int[query.shape().slots()]);
     try {
@@ -160,10 +187,20 @@ final class Specification implements Scope {
         Set<String> seen = new HashSet<>();
         yield evaluate(it.input(), in).stream().filter(row -> seen.add(Arrays.toString(row)));
       }
-      case Algebra.Window it ->
+      case Algebra.Window it when isOrdered(it.input()) ->
           evaluate(it.input(), in).stream().skip(it.offset()).limit(it.limit());
+      case Algebra.Window it -> {
+        List<int[]> rows = evaluate(it.input(), in);
+        yield choices.subset(rows, Math.clamp(rows.size() - it.offset(), 0, it.limit())).stream();
+      }
       case Algebra.Service _, Algebra.Table _ -> throw new IllegalArgumentException("never drawn");
     };
+  }
+
+  private static boolean isOrdered(Algebra algebra) {
+    return algebra instanceof Algebra.Order
+        || ((algebra instanceof Algebra.Project || algebra instanceof Algebra.Distinct)
+            && isOrdered(algebra.operands().getFirst()));
   }
 
   private Stream<int[]> closure(Algebra.Closure path, Context in) {
@@ -221,7 +258,13 @@ final class Specification implements Scope {
         Accumulator.compile(
                 new Aggregate(0, it.kind(), it.distinct(), it.star(), slots, it.separator()))
             .get();
-    for (int[] row : rows) {
+    int moved =
+        switch (it.kind()) {
+          case SAMPLE -> 1;
+          case GROUP_CONCAT -> rows.size();
+          default -> 0;
+        };
+    for (int[] row : choices.reordered(rows, moved)) {
       int[] values =
           it.arguments().stream().mapToInt(argument -> value(argument, row, in)).toArray();
       accumulator.add(this, columns(values), 0, 0);
@@ -249,12 +292,14 @@ final class Specification implements Scope {
     return Evaluator.compile(decided(expression, row, in)).value(this, columns(row), 0);
   }
 
-  /** The expression with each EXISTS replaced by its outcome for the row. */
+  /** The expression with each EXISTS and RAND replaced by its outcome for the row. */
   private Expression decided(Expression expression, int[] row, Context in) {
     return switch (expression) {
       case Expression.Exists(Algebra pattern) ->
           new Operand.Constant(
               Term.bool(!evaluate(pattern, new Context(in.triples, row)).isEmpty()));
+      case Expression.Call call when call.function().equals("rand") ->
+          new Operand.Constant(Term.integer(choices.choose(2)));
       case Expression.Call(String function, List<Expression> arguments) ->
           new Expression.Call(
               function, arguments.stream().map(it -> decided(it, row, in)).toList());
