@@ -40,11 +40,14 @@ final class Arithmetic {
     }
     int decimals =
         (int) Math.clamp(wanted.exact().doubleValue(), -Numeric.MAX_DIGITS, Numeric.MAX_DIGITS);
-    BigDecimal value = number.decimal();
+    // The double that is written 1.005 is a little less than that.
+    BigDecimal value = number.type().isExact() ? number.exact() : new BigDecimal(number.real());
     int scale = Math.min(decimals, value.scale());
     BigDecimal rounded =
         toEven ? value.setScale(scale, RoundingMode.HALF_EVEN) : Numeric.roundHalfUp(value, scale);
-    return number.whole(rounded, Math.copySign(rounded.doubleValue(), number.real()));
+    double real =
+        number.type() == Numeric.Type.FLOAT ? rounded.floatValue() : rounded.doubleValue();
+    return number.whole(rounded, Math.copySign(real, number.real()));
   }
 
   /** The quotient cut to an integer, or what that leaves. */
@@ -55,13 +58,19 @@ final class Arithmetic {
       return null;
     }
     Numeric.Type type = left.type().widest(right.type());
-    if (remainder && !type.isExact()) {
-      return Numeric.ofReal(type, left.promoted(type) % right.promoted(type)).term();
+    if (!type.isExact()) {
+      if (remainder) {
+        return Numeric.ofReal(type, left.promoted(type) % right.promoted(type)).term();
+      }
+      Numeric quotient = Numeric.ofReal(type, left.promoted(type) / right.promoted(type));
+      return quotient.isFinite()
+          ? Numeric.ofExact(Numeric.Type.INTEGER, new BigDecimal(quotient.truncated())).term()
+          : null;
     }
-    if (!right.isTrue() || !left.isFinite() || !right.isFinite()) {
+    if (!right.isTrue()) {
       return null;
     }
-    BigDecimal times = left.decimal().divide(right.decimal(), 0, RoundingMode.DOWN);
+    BigDecimal times = left.exact().divide(right.exact(), 0, RoundingMode.DOWN);
     return remainder
         ? Numeric.ofExact(type, left.exact().subtract(times.multiply(right.exact()))).term()
         : Numeric.ofExact(Numeric.Type.INTEGER, times).term();

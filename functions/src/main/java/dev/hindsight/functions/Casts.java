@@ -51,7 +51,13 @@ final class Casts {
       return Term.string(number.text());
     }
     Boolean truth = Comparisons.booleanOf(term);
-    return truth != null ? Term.string(truth.toString()) : Strings.str(term);
+    if (truth != null) {
+      return Term.string(truth.toString());
+    }
+    Moment moment = Moment.of(term);
+    Span span = Span.of(term);
+    Term canonical = moment != null ? moment.canonical() : span != null ? span.term() : null;
+    return Strings.str(canonical == null ? term : canonical);
   }
 
   private static @Nullable Term toTime(Term term, String datatype) {

@@ -61,7 +61,7 @@ public final class Library {
     define(FN + "normalize-space", 1, 1, in -> Texts.normalizeSpace(in[0]));
     define(FN + "normalize-unicode", 1, 2, Texts::normalizeUnicode);
     define(FN + "translate", 3, 3, Texts::translate);
-    define(FN + "format-number", 2, 2, in -> Texts.formatNumber(in[0], in[1]));
+    define(FN + "format-number", 2, 2, in -> NumberPicture.format(in[0], in[1]));
     define(JENA + "strjoin", 1, ANY, in -> Texts.join(in[0], List.of(in).subList(1, in.length)));
     define(JENA + "substr", 2, 3, Texts::between);
     define(JENA + "substring", 2, 3, Texts::between);

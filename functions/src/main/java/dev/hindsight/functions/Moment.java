@@ -189,6 +189,11 @@ record Moment(MomentType type, Civil local, String zone) {
     return new Moment(target, kept, zone);
   }
 
+  /** As {@link #term}, with UTC written as Z. */
+  @Nullable Term canonical() {
+    return new Moment(type, local, zone.endsWith("00:00") ? "Z" : zone).term();
+  }
+
   /** The literal, or null if it would be too long to read again. */
   @Nullable Term term() {
     StringBuilder text = new StringBuilder();

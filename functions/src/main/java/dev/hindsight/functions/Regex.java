@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Regex {
   private final Term source;
   private final Term flags;
-  private final @Nullable Pattern pattern;
+  private final RegexDialect.@Nullable Compiled pattern;
 
   Regex(Term source, Term flags) {
     this.source = source;
@@ -21,7 +21,7 @@ final class Regex {
     pattern = Strings.isString(source) && Strings.isString(flags) ? compile(source, flags) : null;
   }
 
-  private static @Nullable Pattern compile(Term source, Term flags) {
+  private static RegexDialect.@Nullable Compiled compile(Term source, Term flags) {
     try {
       return RegexDialect.compile(source.text(), flags.text());
     } catch (PatternSyntaxException malformed) {
@@ -38,7 +38,8 @@ final class Regex {
     if (regex.pattern == null || !Strings.isString(values[0])) {
       return null;
     }
-    return Term.bool(find(watched(regex.pattern, values[0].text(), row)));
+    String text = values[0].text();
+    return Term.bool(find(watched(regex.pattern.pattern(), text, row), text));
   }
 
   static @Nullable Term replace(Row row, Term[] values) {
@@ -53,13 +54,17 @@ final class Regex {
     } else if (!isReplacement(replacement)) {
       return null;
     }
-    Matcher matcher = watched(regex.pattern, text, row);
+    Matcher matcher = watched(regex.pattern.pattern(), text, row);
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    for (boolean first = true; find(matcher); first = false) {
+    for (boolean first = true; find(matcher, text); first = false) {
       // What is left of a match, as after all of "abc" for ".*", is not a second one.
       if (first || matcher.end() > copied) {
-        expand(replacement, matcher, result.append(text, copied, matcher.start()));
+        expand(
+            replacement,
+            matcher,
+            regex.pattern.stride(),
+            result.append(text, copied, matcher.start()));
         copied = matcher.end();
       }
     }
@@ -82,7 +87,8 @@ final class Regex {
   }
 
   /** Unlike Java's own expansion, a group that does not exist stands for nothing. */
-  private static void expand(String replacement, Matcher matcher, StringBuilder into) {
+  private static void expand(String replacement, Matcher matcher, int stride, StringBuilder into) {
+    int groups = matcher.groupCount() / stride;
     for (int at = 0; at < replacement.length(); at++) {
       char next = replacement.charAt(at);
       if (next != '$') {
@@ -90,27 +96,29 @@ final class Regex {
       } else if (replacement.charAt(at + 1) == '{') {
         String name = replacement.substring(at + 2, replacement.indexOf('}', at));
         at += name.length() + 2;
-        into.append(Objects.requireNonNullElse(group(matcher, name), ""));
+        into.append(Objects.requireNonNullElse(group(matcher, stride, name), ""));
       } else {
         int group = replacement.charAt(++at) - '0';
         for (; at + 1 < replacement.length(); at++) {
           int digit = replacement.charAt(at + 1) - '0';
-          if (digit < 0 || digit > 9 || 10 * group + digit > matcher.groupCount()) {
+          if (digit < 0 || digit > 9 || 10 * group + digit > groups) {
             break;
           }
           group = 10 * group + digit;
         }
-        if (group <= matcher.groupCount()) {
-          into.append(Objects.requireNonNullElse(matcher.group(group), ""));
+        if (group <= groups) {
+          into.append(Objects.requireNonNullElse(matcher.group(stride * group), ""));
         }
       }
       Strings.checkLength(into.length());
     }
   }
 
-  private static @Nullable String group(Matcher matcher, String name) {
+  private static @Nullable String group(Matcher matcher, int stride, String name) {
     Integer number =
-        name.matches("[0-9]{1,4}") ? Integer.valueOf(name) : matcher.namedGroups().get(name);
+        name.matches("[0-9]{1,4}")
+            ? Integer.valueOf(stride * Integer.parseInt(name))
+            : matcher.namedGroups().get(name);
     return number == null || number > matcher.groupCount() ? null : matcher.group(number);
   }
 
@@ -119,9 +127,16 @@ final class Regex {
     return pattern.matcher(new WatchedText(text, row.scope())).useTransparentBounds(true);
   }
 
-  private static boolean find(Matcher matcher) {
+  private static boolean find(Matcher matcher, String text) {
     try {
-      return matcher.find();
+      boolean found = matcher.find();
+      // Java also tries the place between the halves of a character beyond U+FFFF.
+      while (found
+          && matcher.start() < text.length()
+          && Character.isLowSurrogate(text.charAt(matcher.start()))) {
+        found = matcher.find(matcher.start() + 1);
+      }
+      return found;
     } catch (StackOverflowError tooDeep) {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED, "a regular expression repeats a group too often in one string");

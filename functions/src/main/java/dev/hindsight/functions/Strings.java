@@ -68,18 +68,21 @@ final class Strings {
 
   static @Nullable Term substring(Term[] values) {
     Numeric from = Numeric.of(values[1]);
-    Numeric length = values.length > 2 ? Numeric.of(values[2]) : Numeric.ofDouble(Double.MAX_VALUE);
+    Numeric length = values.length > 2 ? Numeric.of(values[2]) : from;
     if (!isString(values[0]) || from == null || length == null) {
       return null;
     }
     String text = values[0].text();
     double first = Numeric.roundHalfUp(from.promoted(Numeric.Type.DOUBLE)) - 1;
-    double end = first + Numeric.roundHalfUp(length.promoted(Numeric.Type.DOUBLE));
+    double end =
+        values.length > 2
+            ? first + Numeric.roundHalfUp(length.promoted(Numeric.Type.DOUBLE))
+            : Double.POSITIVE_INFINITY;
     int low = (int) Math.max(first, 0);
     int high = (int) Math.min(end, text.codePointCount(0, text.length()));
     return like(
         values[0],
-        low < high
+        low < high && !Double.isNaN(first)
             ? text.substring(text.offsetByCodePoints(0, low), text.offsetByCodePoints(0, high))
             : "");
   }

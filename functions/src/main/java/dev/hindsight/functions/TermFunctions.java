@@ -3,9 +3,14 @@ package dev.hindsight.functions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.TermRules;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.jena.rfc3986.IRI3986;
 import org.apache.jena.rfc3986.IRIParseException;
 import org.apache.jena.rfc3986.RFC3986;
@@ -14,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that take terms apart and build them. Null stands for an error. */
 final class TermFunctions {
+  private static final Pattern OPAQUE = Pattern.compile("[^:/?@]+");
+
   private TermFunctions() {}
 
   static @Nullable Term language(Term term) {
@@ -54,18 +61,32 @@ final class TermFunctions {
     if (values[0].kind() != TermKind.STRING) {
       return values[0].kind() == TermKind.IRI ? values[0] : null;
     }
-    try {
-      IRI3986 iri = RFC3986.create(values[0].text());
-      if (iri.hasScheme()) {
-        return Term.iri(values[0].text());
-      }
+    String text = values[0].text();
+    if (!TermRules.isAbsolute(text)) {
       SizeLimit.RELATIVE_IRI.check(values[0].bytes().length);
-      return values.length == 1
-          ? null
-          : Term.iri(RFC3986.create(values[1].text()).resolve(iri).str());
-    } catch (IRIParseException notAnIri) {
-      return null;
+      text = values.length == 1 ? text : resolved(text, values[1].text());
     }
+    // Whatever can be stored must come back from its own text, though RFC 3987 is stricter.
+    Term iri = Term.iri(text);
+    return TermRules.problem(new Slice().set(iri)) == null ? iri : null;
+  }
+
+  private static String resolved(String reference, String base) {
+    try {
+      return URLDecoder.decode(escaped(base).resolve(escaped(reference)).str(), UTF_8);
+    } catch (IRIParseException notAnIri) {
+      return reference;
+    }
+  }
+
+  /** The resolver is strict, so it sees only the characters that decide the outcome. */
+  private static IRI3986 escaped(String iri) {
+    int scheme = TermRules.isAbsolute(iri) ? iri.indexOf(':') : 0;
+    String[] parts = iri.substring(scheme).split("#", 2);
+    return RFC3986.create(
+        iri.substring(0, scheme)
+            + OPAQUE.matcher(parts[0]).replaceAll(run -> URLEncoder.encode(run.group(), UTF_8))
+            + (parts.length > 1 ? "#" + URLEncoder.encode(parts[1], UTF_8) : ""));
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.core.Term;
-import java.text.DecimalFormat;
-import java.text.DecimalFormatSymbols;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
@@ -71,21 +69,6 @@ final class Texts {
         .filter(next -> next != DROPPED)
         .forEach(result::appendCodePoint);
     return Strings.like(values[0], result.toString());
-  }
-
-  static @Nullable Term formatNumber(Term value, Term picture) {
-    Numeric number = Numeric.of(value);
-    if (number == null || !Strings.isString(picture)) {
-      return null;
-    }
-    try {
-      DecimalFormat format =
-          new DecimalFormat(picture.text(), DecimalFormatSymbols.getInstance(Locale.ROOT));
-      return Term.string(
-          number.isFinite() ? format.format(number.decimal()) : format.format(number.real()));
-    } catch (IllegalArgumentException malformed) {
-      return null;
-    }
   }
 
   /** Jena's substring: from a place counted from 0, up to another. */

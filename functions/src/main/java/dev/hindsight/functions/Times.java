@@ -40,6 +40,9 @@ final class Times {
   private static @Nullable Term withSpan(char operator, Term other, Span span) {
     if (operator == '*' || operator == '/') {
       Numeric number = Numeric.of(other);
+      if (number != null && operator == '/' && Double.isInfinite(number.real())) {
+        return span.scaled(BigDecimal.ZERO, BigDecimal.ONE).term();
+      }
       if (number == null || !number.isFinite() || (operator == '/' && !number.isTrue())) {
         return null;
       }

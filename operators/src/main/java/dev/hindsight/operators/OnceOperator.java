@@ -88,8 +88,7 @@ public final class OnceOperator implements Operator {
   @Override
   public void prefetch(Run run, Batch input) {
     if (run.existing(this) == null) {
-      body.prefetch(
-          run, keys.length == 0 ? Batch.unit(input.columns().length) : input.only(keys));
+      body.prefetch(run, keys.length == 0 ? Batch.unit(input.columns().length) : input.only(keys));
     }
   }
 

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. It evaluates a key many times, so none may draw a value. */
+/**
+ * ORDER BY. Under a LIMIT it sorts and cuts as it goes, so it holds few rows. It evaluates a key
+ * many times, so none may draw a value.
+ */
 final class OrderOperator implements Operator {
   private static final int MIN_ROWS_BETWEEN_CUTS = 16_384;
 

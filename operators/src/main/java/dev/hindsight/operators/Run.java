@@ -1,6 +1,5 @@
 package dev.hindsight.operators;
 
-import java.util.stream.Stream;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a plan: its terms, parameters, counters and limits. */
@@ -180,7 +180,9 @@ public abstract class Run implements Scope {
     }
   }
 
-  /** Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it. */
+  /**
+   * Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it.
+   */
   protected final void forgetAll() {
     locals.values().removeIf(value -> !(value instanceof Lasting));
     reservedBytes = 0;

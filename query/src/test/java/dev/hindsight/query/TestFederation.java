@@ -1,6 +1,5 @@
 package dev.hindsight.query;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -50,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -93,7 +93,8 @@ public final class TestFederation implements Network, AutoCloseable {
     ShardViews views =
         (shard, version, _) -> {
           boolean twin = !twins.isEmpty() && Integer.bitCount(opened.incrementAndGet()) % 2 == 0;
-          return CompletableFuture.completedFuture((twin ? twins : shards).get(shard).view(version));
+          return CompletableFuture.completedFuture(
+              (twin ? twins : shards).get(shard).view(version));
         };
     fragments = FragmentService.start(this, views);
     KeyFilterService.start(this, views);

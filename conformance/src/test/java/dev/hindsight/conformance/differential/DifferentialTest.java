@@ -1,6 +1,5 @@
 package dev.hindsight.conformance.differential;
 
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -124,7 +124,8 @@ class DifferentialTest {
         seed < 0
             ? new int[] {1, 1, 1}
             : random.ints(1 + random.nextInt(World.GRAPHS), 1, 4).toArray();
-    try (TestFederation federation = TestFederation.withUnlikeReplicas(folder.resolve("world-" + seed), shards)) {
+    try (TestFederation federation =
+        TestFederation.withUnlikeReplicas(folder.resolve("world-" + seed), shards)) {
       for (int graph = 0; graph < World.GRAPHS; graph++) {
         Term name = World.graph(graph);
         List<Quad> quads = world.quads().stream().filter(it -> it.graph().equals(name)).toList();
@@ -157,7 +158,11 @@ class DifferentialTest {
   }
 
   private void checkAllowed(
-      TestFederation federation, World world, RandomQuery.Drawn query, SplittableRandom plans, int seed) {
+      TestFederation federation,
+      World world,
+      RandomQuery.Drawn query,
+      SplittableRandom plans,
+      int seed) {
     ParsedQuery parsed = Queries.parse(query.text(), null);
     Set<String> allowed = Specification.allowedAnswers(world, parsed).orElse(null);
     tally(allowed == null ? "too many choices" : "unrepeatable cases").increment();
@@ -168,7 +173,8 @@ class DifferentialTest {
               : outcome(() -> federation.select(parsed, plans), query);
       if (!allowed.contains(actual)) {
         failures.add(
-            "world %s: %s\nexpected one of %s\nbut got  %s\n%s".formatted(seed, query.text(), allowed.stream().limit(8).toList(), actual, world));
+            "world %s: %s\nexpected one of %s\nbut got  %s\n%s"
+                .formatted(seed, query.text(), allowed.stream().limit(8).toList(), actual, world));
         return;
       }
     }

@@ -136,7 +136,10 @@ final class RandomQuery {
           };
     }
     String where =
-        before + pick(" ", " ", " ", " OPTIONAL ", " MINUS ") + inner + (oneIn(3) ? " " + element(false) : "");
+        before
+            + pick(" ", " ", " ", " OPTIONAL ", " MINUS ")
+            + inner
+            + (oneIn(3) ? " " + element(false) : "");
     String shown = oneIn(3) ? known() : String.join(" ", scope.stream().distinct().toList());
     return where.contains("?u")
         ? new Drawn(
@@ -144,23 +147,47 @@ final class RandomQuery {
             "",
             " { SELECT (COUNT(*) AS ?n) { " + where + " } GROUP BY ?u } GROUP BY ?n",
             false)
-        : new Drawn(pick("SELECT ?e ", "SELECT DISTINCT ?e ") + shown.replace("?e", ""), "", " { " + where + " }", false);
+        : new Drawn(
+            pick("SELECT ?e ", "SELECT DISTINCT ?e ") + shown.replace("?e", ""),
+            "",
+            " { " + where + " }",
+            false);
   }
 
   private String unrepeatableGroup() {
     String key = bind(known());
     String value = bind(key.equals("?a") ? "?b" : "?a");
-    String more = oneIn(4) ? pick(triple(), "OPTIONAL { " + triple() + " }", "MINUS " + hidden()) : "";
+    String more =
+        oneIn(4) ? pick(triple(), "OPTIONAL { " + triple() + " }", "MINUS " + hidden()) : "";
     String rows = key + " " + predicate() + " " + value + " . " + more;
     return switch (random.nextInt(7)) {
       case 0, 1 -> "{ " + rows + " BIND(" + pick("UUID()", "BNODE()") + " AS ?u) }";
-      case 2 -> "{ " + rows + pick(" FILTER(RAND() < 0.5)", " FILTER EXISTS { FILTER(RAND() > 0.5) }") + " }";
+      case 2 ->
+          "{ "
+              + rows
+              + pick(" FILTER(RAND() < 0.5)", " FILTER EXISTS { FILTER(RAND() > 0.5) }")
+              + " }";
       case 3 -> "{ " + rows + " OPTIONAL { " + triple() + " FILTER(RAND() < 0.5) } }";
       case 4, 5 ->
-          "{ SELECT " + key + " " + value + " { " + rows + " }" + pick(" LIMIT 1", " LIMIT 2", " OFFSET 1") + " }";
+          "{ SELECT "
+              + key
+              + " "
+              + value
+              + " { "
+              + rows
+              + " }"
+              + pick(" LIMIT 1", " LIMIT 2", " OFFSET 1")
+              + " }";
       default -> {
         String aggregate = pick("SAMPLE(" + value + ")", "GROUP_CONCAT(STR(" + value + "))");
-        yield "{ SELECT " + key + assignment(aggregate, scope) + " { " + rows + " } GROUP BY " + key + " }";
+        yield "{ SELECT "
+            + key
+            + assignment(aggregate, scope)
+            + " { "
+            + rows
+            + " } GROUP BY "
+            + key
+            + " }";
       }
     };
   }

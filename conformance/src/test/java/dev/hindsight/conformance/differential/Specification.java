@@ -83,7 +83,8 @@ final class Specification implements Scope {
     return Optional.empty();
   }
 
-  private static Optional<List<List<Term>>> answer(World world, ParsedQuery query, Odometer choices) {
+  private static Optional<List<List<Term>>> answer(
+      World world, ParsedQuery query, Odometer choices) {
     Specification run = new Specification(world, query, choices);
     Context context =
         new Context(run.graph(query.dataset().defaultGraphs()), new int[query.shape().slots()]);

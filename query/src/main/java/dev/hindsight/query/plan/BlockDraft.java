@@ -11,8 +11,8 @@ import java.util.List;
  * <p>A filter, OPTIONAL, MINUS or BIND may move among its neighbours as long as each variable that
  * it mentions is in the same state as when its left operand has just been evaluated. For those that
  * the operand certainly binds, it is enough to wait until they are bound. The others are
- * <em>fragile</em>: the item keeps its place relative to everything that may bind them. So does
- * an item with a SERVICE in it, for the variable that names the endpoint.
+ * <em>fragile</em>: the item keeps its place relative to everything that may bind them. So does an
+ * item with a SERVICE in it, for the variable that names the endpoint.
  */
 final class BlockDraft {
   private final ShapeNumbers numbering;
@@ -89,7 +89,8 @@ final class BlockDraft {
     items.add(
         numbering.item(
             items.size(),
-            id -> new Item(id, operation, all, needs, predecessors, isRepeatable(operation), draws)));
+            id ->
+                new Item(id, operation, all, needs, predecessors, isRepeatable(operation), draws)));
     guarded.add(ownFragile.plus(variables.endpoints()));
     fragile = fragile.plus(ownFragile);
   }
@@ -106,7 +107,9 @@ final class BlockDraft {
   private static boolean isRepeatable(Operation operation) {
     return switch (operation) {
       case Operation.Service _ -> false;
-      case Operation.Subquery subquery when subquery.modifiers().stream().anyMatch(Chance::chooses) -> false;
+      case Operation.Subquery subquery
+          when subquery.modifiers().stream().anyMatch(Chance::chooses) ->
+          false;
       default -> !draws(operation) && operation.blocks().stream().allMatch(Block::repeatable);
     };
   }

@@ -1,6 +1,5 @@
 package dev.hindsight.query.plan;
 
-import java.util.Optional;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What may come out otherwise if it is evaluated again, and must therefore be evaluated once.
@@ -40,7 +40,8 @@ final class Chance {
       case Algebra.Group group ->
           group.aggregates().stream()
               .map(Aggregate::kind)
-              .anyMatch(kind -> kind == Aggregate.Kind.SAMPLE || kind == Aggregate.Kind.GROUP_CONCAT);
+              .anyMatch(
+                  kind -> kind == Aggregate.Kind.SAMPLE || kind == Aggregate.Kind.GROUP_CONCAT);
       default -> false;
     };
   }
@@ -50,8 +51,7 @@ final class Chance {
     return operator.expressions().stream()
         .anyMatch(
             each ->
-                !Evaluator.isDeterministic(each)
-                    || patterns(each).stream().anyMatch(this::draws));
+                !Evaluator.isDeterministic(each) || patterns(each).stream().anyMatch(this::draws));
   }
 
   boolean draws(Algebra algebra) {

@@ -1,7 +1,5 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.algebra.Aggregate;
-import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.hindsight.query.plan;
 
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -14,12 +12,14 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Flattens algebra into {@link Block}s, so that a planner can reorder as much as SPARQL allows. If
  * something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
- * earlier, the operand becomes a block of its own that hides them. An operand that
- * {@linkplain Chance draws} becomes a subquery, unless nothing is joined before it.
+ * earlier, the operand becomes a block of its own that hides them. An operand that {@linkplain
+ * Chance draws} becomes a subquery, unless nothing is joined before it.
  */
 final class Normalizer {
   private static final Algebra NOTHING = new Algebra.Join(List.of());
@@ -106,7 +106,11 @@ final class Normalizer {
     List<Algebra> waiting = new ArrayList<>(inputs);
     List<Algebra> ordered = new ArrayList<>();
     while (!waiting.isEmpty()) {
-      int ready = IntStream.range(0, waiting.size()).filter(at -> isReady(waiting, at)).findFirst().orElse(0);
+      int ready =
+          IntStream.range(0, waiting.size())
+              .filter(at -> isReady(waiting, at))
+              .findFirst()
+              .orElse(0);
       ordered.add(waiting.remove(ready));
     }
     return ordered;
@@ -116,7 +120,9 @@ final class Normalizer {
     Slots endpoints = analysis.of(waiting.get(at)).endpoints();
     return endpoints.isEmpty()
         || IntStream.range(0, waiting.size())
-            .noneMatch(other -> other != at && analysis.of(waiting.get(other)).possible().meets(endpoints));
+            .noneMatch(
+                other ->
+                    other != at && analysis.of(waiting.get(other)).possible().meets(endpoints));
   }
 
   private void tail(
@@ -140,7 +146,8 @@ final class Normalizer {
     switch (algebra) {
       case Algebra.LeftJoin(_, var right, var conditions) -> {
         BlockDraft inner = new BlockDraft(numbering);
-        flatten(inner, right, left.possible(), (draws ? context.counting() : context).extending(left));
+        flatten(
+            inner, right, left.possible(), (draws ? context.counting() : context).extending(left));
         Variables both = left.join(analysis.of(right));
         conditions.forEach(condition -> test(inner, condition, both, context));
         draft.addTail(new Operation.Extension(inner.finish()), added, left);
@@ -316,10 +323,21 @@ final class Normalizer {
     }
     if (rest[0] instanceof Algebra.Order(var input, var keys)) {
       rest[0] = input;
-      modifiers.add(new Algebra.Order(input, keys.stream().map(key -> new Algebra.SortKey(lowered.apply(key.value()), key.descending())).toList()));
+      modifiers.add(
+          new Algebra.Order(
+              input,
+              keys.stream()
+                  .map(key -> new Algebra.SortKey(lowered.apply(key.value()), key.descending()))
+                  .toList()));
     } else if (rest[0] instanceof Algebra.Group(var input, var keys, var aggregates)) {
       rest[0] = input;
-      modifiers.add(new Algebra.Group(input, keys, aggregates.stream().map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList())).toList()));
+      modifiers.add(
+          new Algebra.Group(
+              input,
+              keys,
+              aggregates.stream()
+                  .map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList()))
+                  .toList()));
     }
     return subquery(top, rest[0], modifiers, context);
   }

@@ -63,7 +63,8 @@ sealed interface Operation
    * Runs on its own.
    *
    * @param modifiers from the outermost in; their inputs mean nothing
-   * @param substituted what it reads from outside: an EXISTS's variables, an endpoint or a graph. It runs once for each of their values.
+   * @param substituted what it reads from outside: an EXISTS's variables, an endpoint or a graph.
+   *     It runs once for each of their values.
    * @param seeds variables whose values it may be given, since that only leaves out solutions that
    *     would not join
    */

@@ -1,6 +1,5 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.operators.OnceOperator;
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
@@ -316,7 +316,11 @@ public final class PlanBuilder {
 
   /** A subquery, joined to the rows before it. */
   private Plan joined(
-      Item item, Operation.Subquery subquery, Choices.Method method, Bound bound, RowDemand demand) {
+      Item item,
+      Operation.Subquery subquery,
+      Choices.Method method,
+      Bound bound,
+      RowDemand demand) {
     Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
     Slots seeds = subquery.seeded(method, bound.certain());
     Slots keys = seeds.plus(subquery.substituted());

@@ -3,7 +3,6 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.operators.Plan;
 import java.util.List;
 
@@ -20,13 +19,13 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
 
   static boolean applies(Algebra modifier, long needed, Site site) {
     return switch (modifier) {
-          case Algebra.Order _ -> needed <= MAX_SORTED_ROWS;
-          // Two stores may hold one triple, which their counts would not show.
-          case Algebra.Group group ->
-              Long.bitCount(site.stores()) == 1
-                  && group.aggregates().stream().allMatch(Reduction::merges);
-          default -> false;
-        };
+      case Algebra.Order _ -> needed <= MAX_SORTED_ROWS;
+      // Two stores may hold one triple, which their counts would not show.
+      case Algebra.Group group ->
+          Long.bitCount(site.stores()) == 1
+              && group.aggregates().stream().allMatch(Reduction::merges);
+      default -> false;
+    };
   }
 
   /** A sum is left out, since doubles are rounded only once. */

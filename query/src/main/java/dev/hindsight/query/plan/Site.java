@@ -33,7 +33,10 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
       case Operation.Subquery subquery when SubqueryModifiers.mayNeedDisk(subquery.modifiers()) ->
           null;
       case Operation.Subquery subquery
-          when once && subquery.substituted().isEmpty() && isOneShard(stores, sources) && canTravel(subquery.body(), Slots.NONE) ->
+          when once
+              && subquery.substituted().isEmpty()
+              && isOneShard(stores, sources)
+              && canTravel(subquery.body(), Slots.NONE) ->
           new Site(stores, null, item.variables().mentioned());
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
@@ -90,8 +93,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
               when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) ->
               false;
           case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
-          case Operation.Subquery subquery ->
-              canTravel(subquery.body(), Slots.NONE);
+          case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE);
           case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
           default ->
               item.operation().blocks().stream()

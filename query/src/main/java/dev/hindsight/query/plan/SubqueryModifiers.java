@@ -3,7 +3,6 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.functions.Evaluator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import java.util.List;
@@ -83,9 +82,9 @@ final class SubqueryModifiers {
 
   private static boolean ignoresRepeats(Aggregate aggregate) {
     return aggregate.distinct()
-            || switch (aggregate.kind()) {
-              case MIN, MAX, SAMPLE -> true;
-              default -> false;
-            };
+        || switch (aggregate.kind()) {
+          case MIN, MAX, SAMPLE -> true;
+          default -> false;
+        };
   }
 }

@@ -47,7 +47,7 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
         possible.plus(other.possible),
         mentioned.plus(other.mentioned),
         nodes.plus(other.nodes),
- endpoints.plus(other.endpoints).minus(certain).minus(other.certain));
+        endpoints.plus(other.endpoints).minus(certain).minus(other.certain));
   }
 
   Variables union(Variables other) {
@@ -56,7 +56,7 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
         possible.plus(other.possible),
         mentioned.plus(other.mentioned),
         nodes.and(other.nodes),
- endpoints.plus(other.endpoints));
+        endpoints.plus(other.endpoints));
   }
 
   /** A selected variable is in scope even if nothing binds it, since an EXISTS may. */
@@ -99,8 +99,7 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
     Variables added(Algebra algebra) {
       return switch (algebra) {
         case Algebra.LeftJoin(_, var right, var conditions) ->
-            maybe(of(right).possible())
-                .join(of(right).read()).join(read(conditions));
+            maybe(of(right).possible()).join(of(right).read()).join(read(conditions));
         case Algebra.Minus(_, var right) -> of(right).read();
         case Algebra.Filter(_, var conditions) -> read(conditions);
         case Algebra.Extend(var input, int slot, var value) -> {
@@ -146,11 +145,18 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
             bound(Slots.of(table.total())).join(maybe(Slots.of(table.slots())));
         case Algebra.Graph(var name, var input) -> {
           Variables inner = of(input).join(bound(Slots.of(name)));
-          yield new Variables(inner.certain, inner.possible, inner.mentioned, Slots.NONE, inner.endpoints);
+          yield new Variables(
+              inner.certain, inner.possible, inner.mentioned, Slots.NONE, inner.endpoints);
         }
         case Algebra.Service service ->
             maybe(Slots.of(service.variables().values()))
-                .join(new Variables(Slots.NONE, Slots.NONE, Slots.of(service.sensitive()), Slots.NONE, Slots.of(service.endpoint())));
+                .join(
+                    new Variables(
+                        Slots.NONE,
+                        Slots.NONE,
+                        Slots.of(service.sensitive()),
+                        Slots.NONE,
+                        Slots.of(service.endpoint())));
         case Algebra.Group(var input, var keys, var aggregates) ->
             of(input)
                 .project(Slots.of(keys))

@@ -1,11 +1,11 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.operators.Footprint;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.fragment.Delivered;
 import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.operators.fragment.FragmentRequests;

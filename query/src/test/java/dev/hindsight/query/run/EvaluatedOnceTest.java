@@ -16,10 +16,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,7 +115,8 @@ class EvaluatedOnceTest {
     underManyPlans(
         "SELECT ?m { ?m :in ?t FILTER EXISTS { ?t :kind ?k FILTER(RAND() < 0.5) } }",
         rows -> {
-          long teams = rows.stream().map(row -> row.getFirst().text().split("-")[0]).distinct().count();
+          long teams =
+              rows.stream().map(row -> row.getFirst().text().split("-")[0]).distinct().count();
           assertTrue(rows.size() < teams * MEMBERS, "every team came whole");
         });
   }
@@ -141,7 +142,9 @@ class EvaluatedOnceTest {
       large.insert(0, numbers(2000));
       QueryEngine forgetful =
           new QueryEngine(
-              large, endpoint, new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE, 0));
+              large,
+              endpoint,
+              new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE, 0));
       for (String pattern :
           List.of(
               "BIND(UUID() AS ?call)",
@@ -172,7 +175,8 @@ class EvaluatedOnceTest {
       })
   void aServiceWaitsForItsEndpoint(String pattern) {
     Endpoints echo = (address, _, _) -> answer(Map.of("v", Term.iri(address)));
-    Query query = stores.query(Queries.parse(PREFIX + "SELECT DISTINCT ?t ?e ?v { " + pattern + " }", null));
+    Query query =
+        stores.query(Queries.parse(PREFIX + "SELECT DISTINCT ?t ?e ?v { " + pattern + " }", null));
     for (int seed = 0; seed < PLANS; seed++) {
       List<List<Term>> rows = stores.select(query, echo, new SplittableRandom(seed));
 

@@ -1,19 +1,18 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.operators.fragment.FragmentRequests.Header;
-import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Decoder;
-import java.nio.ByteBuffer;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.fragment.FragmentRequests.Header;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -24,6 +23,7 @@ import dev.hindsight.query.plan.Planner;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -109,8 +109,11 @@ class LostCopyTest implements Network {
     first.insert(0, List.of(other));
     second.insert(0, List.of(other));
     Query query =
-        first.query(
-            Queries.parse("SELECT ?s { ?s <urn:p> ?o OPTIONAL { ?s <urn:x:q> ?v } } LIMIT 10", null)).watched();
+        first
+            .query(
+                Queries.parse(
+                    "SELECT ?s { ?s <urn:p> ?o OPTIONAL { ?s <urn:x:q> ?v } } LIMIT 10", null))
+            .watched();
     losesCopyAfterShortPage = true;
 
     assertEquals(10, select(query, 64, false).size());
@@ -215,9 +218,22 @@ class LostCopyTest implements Network {
     in.number();
     Header old = Header.read(in);
     int start = old.write(new Encoder()).size();
-    Header header = new Header(old.shard(), old.version(), old.lastCommit(), 3, old.quietEntries(), old.millisLeft(), old.nowMillis(), old.footprint(), old.ofLongQuery());
+    Header header =
+        new Header(
+            old.shard(),
+            old.version(),
+            old.lastCommit(),
+            3,
+            old.quietEntries(),
+            old.millisLeft(),
+            old.nowMillis(),
+            old.footprint(),
+            old.ofLongQuery());
     byte[] head = header.write(new Encoder()).toBytes();
-    return ByteBuffer.allocate(head.length + request.length - start).put(head).put(request, start, request.length - start).array();
+    return ByteBuffer.allocate(head.length + request.length - start)
+        .put(head)
+        .put(request, start, request.length - start)
+        .array();
   }
 
   @Override

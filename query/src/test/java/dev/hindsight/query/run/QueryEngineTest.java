@@ -59,10 +59,10 @@ class QueryEngineTest {
   @Test
   void aPathOfNoStepsInsideOptionalNeedsATermOfTheGraph() {
     insert(0, "a p b", "c q 1", "d q 2");
-      for (String path : List.of(":p*", ":p?", ":q*", "^:p*")) {
-        String optional = ":a :p ?b OPTIONAL { VALUES ?x { :absent } ?x " + path + " ?e } ";
-        check("SELECT ?o { " + optional + "?x :q ?o . [] :p ?w }", "1", "2");
-        check("SELECT ?o { " + optional + "?x :q ?o }", "1", "2");
+    for (String path : List.of(":p*", ":p?", ":q*", "^:p*")) {
+      String optional = ":a :p ?b OPTIONAL { VALUES ?x { :absent } ?x " + path + " ?e } ";
+      check("SELECT ?o { " + optional + "?x :q ?o . [] :p ?w }", "1", "2");
+      check("SELECT ?o { " + optional + "?x :q ?o }", "1", "2");
     }
   }
 
