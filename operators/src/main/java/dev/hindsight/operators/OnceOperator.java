@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -115,19 +116,19 @@ public final class OnceOperator implements Operator {
     }
   }
 
-  private static List<@Nullable Term> termsOf(Run run, int[][] columns, int row) {
-    @Nullable Term[] terms = new Term[columns.length];
-    for (int i = 0; i < terms.length; i++) {
-      terms[i] = columns[i][row] == Terms.UNBOUND ? null : run.terms().term(columns[i][row]);
-    }
-    return Arrays.asList(terms);
+  private static List<Optional<Term>> termsOf(Run run, int[][] columns, int row) {
+    return Arrays.stream(columns)
+        .map(
+            column ->
+                Optional.of(column[row]).filter(id -> id != Terms.UNBOUND).map(run.terms()::term))
+        .toList();
   }
 
   /** Where one tuple's solutions are. */
   private record Place(Solutions solutions, int number) {}
 
   private static final class Memory implements Lasting {
-    final Map<List<@Nullable Term>, Place> places = new HashMap<>();
+    final Map<List<Optional<Term>>, Place> places = new HashMap<>();
     final List<Solutions> all = new ArrayList<>();
 
     @Override
@@ -159,10 +160,10 @@ public final class OnceOperator implements Operator {
       this.run = run;
     }
 
-    Place admit(List<@Nullable Term> key) {
+    Place admit(List<Optional<Term>> key) {
       long bytes = 2L * OBJECT_BYTES;
-      for (Term term : key) {
-        bytes += term == null ? 0 : OBJECT_BYTES + term.bytes().length;
+      for (Optional<Term> term : key) {
+        bytes += OBJECT_BYTES + term.map(bound -> bound.bytes().length).orElse(0);
       }
       run.reserve(bytes);
       lastingBytes += bytes;
