@@ -7,7 +7,6 @@ import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -27,7 +26,7 @@ final class Chance {
   private record Findings(Optional<Slots> boundAtDraws, boolean chooses) {}
 
   private final Variables.Analysis analysis;
-  private final Map<Algebra, Findings> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Algebra, Findings> known = new IdentityHashMap<>();
 
   Chance(Variables.Analysis analysis) {
     this.analysis = analysis;

@@ -1,0 +1,13 @@
+# IRI() failed for IRIs that the store holds
+
+Status: fixed
+
+Found by a tester of queries. A renaming update deleted the triples of `<http://old.example/a[1]>`, and inserted none.
+
+**Cause.** `IRI()` parsed by RFC 3986, and loads by the looser `TermRules`.
+
+**Fix.** It uses `TermRules`. A relative reference is escaped while it is resolved.
+
+**Test.** The `IRI` cases of `values.txt`.
+
+The resolver's own lenient parser was tried first, and still gave no result for such a reference.

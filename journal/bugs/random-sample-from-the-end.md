@@ -1,0 +1,11 @@
+# ORDER BY RAND() LIMIT n sampled the end of the data
+
+Status: fixed
+
+Found by a tester of queries. 956 of 1,000 rows came from the last tenth.
+
+**Cause.** The sort evaluated its key again at each cut, so an early row had to win many draws.
+
+**Fix.** The planner binds a key or an aggregate's argument that draws to a hidden variable first.
+
+**Test.** `EvaluatedOnceTest.aRandomOrderSamplesAllOfTheData`.
