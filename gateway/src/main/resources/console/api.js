@@ -18,7 +18,10 @@ export async function call(path, { headers = {}, ...options } = {}) {
   const problem = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
   const advice = response.status === 401 ? ". Enter a token at the top right." : "";
   const codes = [problem.code, problem.outcome].filter(Boolean).map((code) => ` [${code}]`);
-  throw Object.assign(new Error(problem.detail + codes.join("") + advice), { status: response.status });
+  throw Object.assign(new Error(problem.detail + codes.join("") + advice), {
+    status: response.status,
+    outcome: problem.outcome,
+  });
 }
 
 export const json = async (path, options) => (await call(path, options)).json();

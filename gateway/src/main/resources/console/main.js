@@ -6,7 +6,7 @@ import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
 import "./health.js";
-import { queryPage } from "./query.js";
+import { clearOutcome, queryPage } from "./query.js";
 import { redraw } from "./redraw.js";
 import { shapesPage } from "./shapes.js";
 
@@ -72,7 +72,7 @@ byId("token").value = token();
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(byId("token").value);
-  byId("outcome").replaceChildren();
+  clearOutcome();
   refresh(true);
 });
 byId("shape-filter").addEventListener("input", () => refresh(true));

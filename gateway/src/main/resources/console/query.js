@@ -1,10 +1,12 @@
 // The editor and its buttons.
 
-import { call, form, json } from "./api.js";
-import { byId, card, html, note } from "./dom.js";
+import { form, json } from "./api.js";
+import { button, byId, card, html, note } from "./dom.js";
 import { classes, predicates } from "./names.js";
+import { notify } from "./notices.js";
 import { explanation } from "./plan.js";
 import { results } from "./results.js";
+import { beginning, isRepeat, sendUpdate } from "./updates.js";
 
 const FIRST_QUERY = `SELECT ?graph ?subject ?predicate ?object
 WHERE {
@@ -12,12 +14,11 @@ WHERE {
 }
 LIMIT 20`;
 
-const DOUBLE_CLICK_MILLIS = 1000;
-
 let editor;
-let running;
-/** The last update: its text and key, when it was last asked for or ended, and how far it got. */
-let lastUpdate;
+/** The run whose outcome has the place under the editor. */
+let shown;
+/** The offer to bring back the text that a link replaced. */
+let draftOffer;
 
 /** A link only fills the editor. Running its text is up to whoever opens it. */
 export const linkTo = (text) => `#query/${encodeURIComponent(text)}`;
@@ -50,9 +51,13 @@ function createEditor() {
     extraKeys: { "Ctrl-Enter": run, "Cmd-Enter": run },
   });
   created.on("change", () => {
+    const text = created.getValue();
+    byId("outdated").hidden = !shown || shown.text === text;
     // A tab keeps its own text, and a new tab starts with the last that was edited.
-    for (const storage of [sessionStorage, localStorage]) storage.setItem("query", created.getValue());
+    sessionStorage.setItem("query", text);
+    if (text !== sessionStorage.getItem("linked")) localStorage.setItem("query", text);
   });
+  offerDraft();
   return created;
 }
 
@@ -62,60 +67,87 @@ const request = () => ({
 });
 
 function run() {
+  const text = editor.getValue();
   if (editor.getQueryMode() !== "update") {
     start((signal) => results(request(), editor.getPrefixesFromQuery(), signal));
-    return;
-  }
-  const text = editor.getValue();
-  const same = lastUpdate?.text === text ? lastUpdate : undefined;
-  const now = performance.now();
-  if (same && (same.state === "sent" || now - same.asked < DOUBLE_CLICK_MILLIS)) {
-    same.asked = now;
-    return;
-  }
-  // One that failed or was stopped may have been applied, so it is sent again with its key.
-  const key = same?.state === "failed" ? same.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const own = (lastUpdate = { text, key, asked: now, state: "sent" });
-  start((signal) => update(own, signal));
-}
-
-async function update(own, signal) {
-  try {
-    const headers = { "Idempotency-Key": own.key };
-    const response = await call("update", { ...form({ update: own.text }), headers, signal });
-    own.state = "committed";
-    return card(`Committed as version ${response.headers.get("Hindsight-Version")}.`);
-  } catch (failure) {
-    own.state = "failed";
-    throw failure;
-  } finally {
-    own.asked = performance.now();
+  } else if (!isRepeat(text)) {
+    start(async (signal) => card(await sendUpdate(text, signal)), true);
   }
 }
 
 const explain = (analyze) => async (signal) =>
   explanation(await json("explain", { ...form({ ...request(), analyze }), signal }));
 
-async function start(work) {
-  running?.abort();
-  const own = (running = new AbortController());
-  const stopped =
-    editor.getQueryMode() === "update" ? "Stopped waiting. The update may have been applied." : "Stopped.";
+/** Frees the place under the editor. A query is stopped, and an update goes on among the notices. */
+export function clearOutcome() {
+  const former = shown;
+  shown = undefined;
+  if (former?.isUpdate && !former.ended) {
+    former.notice = notify(beginning(former.text), note("Running…"), button("Stop waiting", () => former.stop.abort()));
+  } else {
+    former?.stop.abort();
+  }
+  byId("stop").disabled = true;
+  byId("outdated").hidden = true;
+  byId("outcome").replaceChildren();
+}
+
+async function start(work, isUpdate = false) {
+  clearOutcome();
+  const own = (shown = { text: editor.getValue(), isUpdate, stop: new AbortController() });
   byId("stop").disabled = false;
   byId("outcome").replaceChildren(note("Running…"));
-  const outcome = await work(own.signal).catch((failure) =>
-    html("p", { class: "failure", role: "alert" }, failure.name === "AbortError" ? stopped : failure.message),
+  const outcome = await work(own.stop.signal).catch((failure) =>
+    html("p", { class: "failure", role: "alert" }, failure.name === "AbortError" ? "Stopped." : failure.message),
   );
-  if (running === own) {
+  own.ended = true;
+  own.notice?.remove();
+  if (isUpdate && (shown !== own || byId("query").hidden)) {
+    notify(beginning(own.text), html("span", {}, outcome.textContent));
+  }
+  if (shown === own) {
     byId("stop").disabled = true;
     byId("outcome").replaceChildren(outcome);
+  }
+}
+
+function offerDraft() {
+  draftOffer?.remove();
+  const draft = sessionStorage.getItem("draft");
+  if (draft == null) return;
+  const restore = () => {
+    sessionStorage.removeItem("draft");
+    replaceText(draft);
+  };
+  draftOffer = notify(beginning(draft), html("span", {}, "A link replaced this text."), button("Bring it back", restore));
+  draftOffer.lastChild.addEventListener("click", () => sessionStorage.removeItem("draft"));
+}
+
+/** Keeps what the user wrote, unless it came from a link too. */
+function replaceText(text, isLinked = false) {
+  const former = editor.getValue();
+  if (![text, "", FIRST_QUERY, sessionStorage.getItem("linked")].includes(former)) {
+    sessionStorage.setItem("draft", former);
+  }
+  if (isLinked) sessionStorage.setItem("linked", text);
+  clearOutcome();
+  editor.setValue(text);
+  offerDraft();
+}
+
+function textIn(link) {
+  try {
+    return decodeURIComponent(link);
+  } catch {
+    notify(html("span", {}, "That link is damaged, or was cut short. Ask for it again."));
+    return "";
   }
 }
 
 byId("run").addEventListener("click", run);
 byId("explain").addEventListener("click", () => start(explain(false)));
 byId("analyze").addEventListener("click", () => start(explain(true)));
-byId("stop").addEventListener("click", () => running.abort());
+byId("stop").addEventListener("click", () => shown.stop.abort());
 
 byId("share").addEventListener("click", () => {
   const link = new URL(linkTo(editor.getValue()), location).href;
@@ -130,6 +162,6 @@ export const queryPage = (act, linked) => () => {
   editor ??= createEditor();
   if (linked) {
     history.replaceState(null, "", "#query");
-    editor.setValue(decodeURIComponent(linked));
+    replaceText(textIn(linked), true);
   }
 };

@@ -1,7 +1,8 @@
 // An answer as a table. It is read line by line, so a huge one costs only its first rows.
 
 import { call, form } from "./api.js";
-import { button, card, chip, count, html, millis, shapeLink, table } from "./dom.js";
+import { button, card, chip, count, html, millis, note, shapeLink, table } from "./dom.js";
+import { notify } from "./notices.js";
 
 const SHOWN_ROWS = 1000;
 const SHOWN_CHARACTERS = 2000;
@@ -9,7 +10,14 @@ const XSD = "http://www.w3.org/2001/XMLSchema#";
 const ESCAPES = { t: "\t", n: "\n", r: "\r", b: "\b", f: "\f" };
 
 // Label, the gateway's format, file ending. "spreadsheet" is CSV in which no cell can be a formula.
-const TABLE_FORMATS = [["CSV", "spreadsheet", "csv"], ["JSON", "json", "json"], ["XML", "xml", "xml"]];
+const TABLE_FORMATS = [
+  ["CSV", "spreadsheet", "csv"],
+  ["Exact CSV", "csv", "exact.csv"],
+  ["JSON", "json", "json"],
+  ["XML", "xml", "xml"],
+];
+const CSV_NOTE =
+  "CSV puts an apostrophe before text that a spreadsheet would run as a formula. Exact CSV changes nothing, and is for programs.";
 const GRAPH_FORMATS = [["Turtle", "ttl", "ttl"], ["N-Triples", "nt", "nt"], ["JSON-LD", "jsonld", "jsonld"]];
 
 async function firstLines(response, most) {
@@ -69,6 +77,7 @@ function downloads(request, formats) {
       status.textContent = "Download";
     } catch (failure) {
       status.textContent = running.signal.aborted ? "The download was stopped" : `The download failed: ${failure.message}`;
+      if (!status.checkVisibility()) notify(html("span", {}, status.textContent));
     }
     setBusy(false);
   };
@@ -107,6 +116,7 @@ export async function results(request, declared, signal) {
       header("Plan-Source") && chip(`${header("Plan-Source")} plan`, header("Plan-Source")),
       downloads(request, isGraph ? GRAPH_FORMATS : TABLE_FORMATS),
     ),
+    !isGraph && note(CSV_NOTE),
     table(headings, rows.slice(0, SHOWN_ROWS).map((row) => row.map((cell) => term(cell, prefixes)))),
   );
 }

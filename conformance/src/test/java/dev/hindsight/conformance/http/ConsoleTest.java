@@ -33,6 +33,8 @@ class ConsoleTest extends OnSmallCluster {
   @BeforeEach
   void openConsole() {
     browser.open(client.url());
+    browser.script("sessionStorage.clear(); localStorage.clear()");
+    browser.open(client.url());
   }
 
   @AfterEach
@@ -107,6 +109,73 @@ class ConsoleTest extends OnSmallCluster {
     SmallCluster.await(() -> browser.script("return document.title").equals("clicked"));
     browser.awaitText("#outcome", "Committed as version");
     assertEquals(1, client.quads().size());
+  }
+
+  /** Has the page's next call to a path pass through {@code step}, a function of the real call. */
+  private void intercept(String path, String step) {
+    browser.script(
+        """
+        const [real, path] = [window.fetch, arguments[0]];
+        window.fetch = (target, options) => {
+          if (target !== path) return real(target, options);
+          window.fetch = real;
+          return (%s)(() => real(target, options));
+        };
+        """
+            .formatted(step),
+        path);
+  }
+
+  @Test
+  void anUpdateGoesOnAndIsReportedThoughSomethingElseIsRun() {
+    intercept("update", "(send) => new Promise((go) => window.go = go).then(send)");
+    submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Running");
+    submit("Run", "ASK {}", "true");
+    browser.script("window.go()");
+    browser.awaitText("main", "Committed as version");
+    assertEquals(1, client.quads().size());
+    assertFalse(browser.texts("#outcome").toString().contains("Committed"));
+  }
+
+  @Test
+  void anUpdateWhoseReplyWasLostAppliesOnceAfterAReload() {
+    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
+    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "may have been applied");
+    browser.open(client.url());
+    browser.awaitText("#notices", "may have been applied");
+    browser.click("Run");
+    browser.awaitText("#outcome", "Committed as version");
+    assertEquals(1, client.quads().size());
+  }
+
+  @Test
+  void aLinkTakesTheOldResultAwayAndLeavesTheDraftAtHand() {
+    submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Committed");
+    browser.script("location.hash = '#query/' + encodeURIComponent('ASK { ?linked ?p ?o }')");
+    browser.awaitText(".CodeMirror", "?linked");
+    assertEquals("", String.join("", browser.texts("#outcome")));
+    browser.script("location.hash = '#query/ASK%20%7B%20%3Fcut%2'");
+    browser.awaitText("#notices", "link is damaged");
+    assertFalse(browser.texts(".CodeMirror").toString().contains("?linked"));
+    browser.click("Bring it back");
+    browser.awaitText(".CodeMirror", "INSERT DATA");
+  }
+
+  @Test
+  void aDownloadThatFailsBehindAnotherResultIsReported() {
+    submit("Run", "SELECT * { ?s ?p ?o }", "0 rows");
+    intercept("sparql", "() => new Promise((_, fail) => window.fail = fail)");
+    browser.click("XML");
+    submit("Run", "ASK {}", "true");
+    browser.script("window.fail(new Error('it broke'))");
+    browser.awaitText("main", "it broke");
+  }
+
+  @Test
+  void theGuardedCsvSaysWhatItChangesAndAnotherIsExact() throws IOException {
+    submit("Run", "SELECT ('-5-HT antagonist' AS ?name) {}", "apostrophe");
+    browser.click("Exact CSV");
+    assertEquals("name\r\n-5-HT antagonist\r\n", browser.downloaded("results.exact.csv"));
   }
 
   @Test

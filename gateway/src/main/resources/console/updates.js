@@ -1,0 +1,64 @@
+// Sends updates, and keeps the key of each until it is known what became of it.
+
+import { call, form } from "./api.js";
+import { html } from "./dom.js";
+import { notify } from "./notices.js";
+
+const DOUBLE_CLICK_MILLIS = 1000;
+const SHOWN_CHARACTERS = 80;
+const UNSETTLED = "unsettled update ";
+const ADVICE = "The update may have been applied. Run the same text again, and it is applied only once.";
+
+/** The texts that are on their way, and the last one with the time when it was asked for or ended. */
+const sent = new Set();
+let last;
+
+/** Stands for a text that may be too long to store. The gateway refuses a key with another text. */
+function entryOf(text) {
+  let hash = 0;
+  for (let at = 0; at < text.length; at++) hash = (Math.imul(hash, 31) + text.charCodeAt(at)) | 0;
+  return `${UNSETTLED}${text.length} ${hash}`;
+}
+
+export const beginning = (text) =>
+  html("code", {}, text.length > SHOWN_CHARACTERS ? `${text.slice(0, SHOWN_CHARACTERS)}…` : text);
+
+/** Whether this text is on its way, or is asked for by a second click. */
+export function isRepeat(text) {
+  const repeat = sent.has(text) || (last?.text === text && performance.now() - last.asked < DOUBLE_CLICK_MILLIS);
+  last = { text, asked: performance.now() };
+  return repeat;
+}
+
+/** Returns what to tell of the commit, or throws what to tell of the failure. */
+export async function sendUpdate(text, signal) {
+  const entry = entryOf(text);
+  const earlier = JSON.parse(localStorage.getItem(entry));
+  const key = earlier?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  localStorage.setItem(entry, JSON.stringify({ key, text: text.slice(0, SHOWN_CHARACTERS + 1) }));
+  sent.add(text);
+  try {
+    const response = await call("update", { ...form({ update: text }), headers: { "Idempotency-Key": key }, signal });
+    localStorage.removeItem(entry);
+    const repeat = earlier ? " This settles the earlier try of the same text: the two applied once." : "";
+    return `Committed as version ${response.headers.get("Hindsight-Version")}.${repeat}`;
+  } catch (failure) {
+    // A refusal of a repeat says nothing of the first try.
+    if (!earlier && (failure.outcome === "WRITE_NOT_APPLIED" || (failure.status < 500 && !failure.outcome))) {
+      localStorage.removeItem(entry);
+      throw failure;
+    }
+    throw new Error(`${signal.aborted ? "Stopped waiting" : failure.message}. ${ADVICE}`);
+  } finally {
+    sent.delete(text);
+    last = { text, asked: performance.now() };
+  }
+}
+
+for (const entry of Object.keys(localStorage).filter((name) => name.startsWith(UNSETTLED))) {
+  const notice = notify(
+    beginning(JSON.parse(localStorage.getItem(entry)).text),
+    html("span", {}, `No answer came. ${ADVICE}`),
+    html("button", { click: () => (localStorage.removeItem(entry), notice.remove()) }, "Forget it"),
+  );
+}
