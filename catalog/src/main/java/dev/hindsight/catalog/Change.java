@@ -24,6 +24,8 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
           out.number(5).signed(shard).string(node);
       case LayoutChange.AddMirror(String store, String host) ->
           out.number(6).string(store).string(host);
+      case LayoutChange.AddMirrorCopy(int shard, String node, int hostStore) ->
+          out.number(31).signed(shard).string(node).number(hostStore);
       case LayoutChange.DropMirror(String store, String host) ->
           out.number(7).string(store).string(host);
       case LayoutChange.DropStore(String name) -> out.number(30).string(name);
@@ -44,6 +46,7 @@ public sealed interface Change permits CommitRecord, LayoutChange, Change.Settin
       case 6 -> new LayoutChange.AddMirror(in.string(), in.string());
       case 7 -> new LayoutChange.DropMirror(in.string(), in.string());
       case 30 -> new LayoutChange.DropStore(in.string());
+      case 31 -> new LayoutChange.AddMirrorCopy((int) in.signed(), in.string(), in.natural());
       case 8 -> new LayoutChange.SplitShard((int) in.signed());
       case 9 -> new LayoutChange.SetAddress(in.string(), in.string());
       case 20 -> {

@@ -116,6 +116,17 @@ public final class Layout {
     return shards.stream().filter(shard -> shard.nodes().contains(node)).toList();
   }
 
+  /**
+   * Each subject is mirrored on the nodes that hold it in the host, which keeps star joins local.
+   */
+  public List<String> mirroringNodes(Shard shard, int hostStore) {
+    return shardsOf(hostStore).stream()
+        .filter(hosting -> hosting.fromKey() < shard.toKey() && shard.fromKey() < hosting.toKey())
+        .flatMap(hosting -> hosting.voters().stream())
+        .distinct()
+        .toList();
+  }
+
   /** "host:port" of the nodes that were added after the cluster's configuration was written. */
   public Map<String, String> addresses() {
     return addresses;

@@ -24,6 +24,9 @@ public sealed interface LayoutChange extends Change {
   /** Has the voters of {@code host}'s shards follow the shards of {@code store}. */
   record AddMirror(String store, String host) implements LayoutChange {}
 
+  /** Extends a mirror to a node that has become a voter of its host. */
+  record AddMirrorCopy(int shard, String node, int hostStore) implements LayoutChange {}
+
   record DropMirror(String store, String host) implements LayoutChange {}
 
   /** Retires a shard in favour of two new ones on the same nodes, each with half its range. */

@@ -39,11 +39,10 @@ final class LayoutEditor {
       case LayoutChange.AddStore(String name, List<List<String>> voters) -> addStore(name, voters);
       case LayoutChange.DropStore(String name) -> dropStore(store(name));
       case LayoutChange.AddVoter(int shard, String node) -> addVoter(live(shard), node);
-      case LayoutChange.AddFollower(int id, String node) -> {
-        Shard shard = live(id);
-        require(!shard.nodes().contains(node), node + " already holds shard " + id);
-        follow(shard, new Follower(node, shard.store()));
-      }
+      case LayoutChange.AddFollower(int id, String node) ->
+          addFollower(live(id), node, live(id).store());
+      case LayoutChange.AddMirrorCopy(int id, String node, int hostStore) ->
+          addFollower(live(id), node, hostStore);
       case LayoutChange.DropNode(int shard, String node) -> drop(shard(shard), node);
       case LayoutChange.AddMirror(String store, String host) ->
           addMirror(store(store), store(host));
@@ -90,6 +89,11 @@ final class LayoutEditor {
     if (id == stores.size()) {
       stores.add(new Store(id, name));
     }
+  }
+
+  private void addFollower(Shard shard, String node, int hostStore) {
+    require(!shard.nodes().contains(node), node + " already holds shard " + shard.id());
+    follow(shard, new Follower(node, hostStore));
   }
 
   private void addVoter(Shard shard, String node) {
@@ -142,11 +146,7 @@ final class LayoutEditor {
       require(
           shard.followers().stream().noneMatch(follower -> follower.hostStore() == host.id()),
           host.name() + " already mirrors " + store.name());
-      // Each subject goes to the nodes that hold it in the host, which keeps star joins local.
-      old.shardsOf(host.id()).stream()
-          .filter(hosting -> hosting.fromKey() < shard.toKey() && shard.fromKey() < hosting.toKey())
-          .flatMap(hosting -> hosting.voters().stream())
-          .distinct()
+      old.mirroringNodes(shard, host.id()).stream()
           .filter(node -> !shard.nodes().contains(node))
           .forEach(node -> follow(shards.get(shard.id()), new Follower(node, host.id())));
     }

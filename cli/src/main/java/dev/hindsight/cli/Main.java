@@ -21,6 +21,7 @@ import dev.hindsight.cli.client.UpdateCommand;
 import dev.hindsight.faults.FaultsCommand;
 import dev.hindsight.node.HeapTarget;
 import dev.hindsight.node.config.Usage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -104,12 +105,16 @@ public final class Main {
       // With it, 'bench failover' restarts the nodes that it kills.
       line.addSubcommand(ClusterCommand.class);
     }
-    return line.setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .registerConverter(Duration.class, Main::duration)
-        .setParameterExceptionHandler(Main::misused)
-        .setExecutionExceptionHandler((failure, _, _) -> Usage.report(failure))
-        .execute(arguments);
+    int status =
+        line.setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .registerConverter(Duration.class, Main::duration)
+            .setParameterExceptionHandler(Main::misused)
+            .setExecutionExceptionHandler((failure, _, _) -> Usage.report(failure))
+            .execute(arguments);
+    return status == 0 && System.out.checkError()
+        ? Usage.report(new IOException("cannot write to standard output"))
+        : status;
   }
 
   private static int misused(CommandLine.ParameterException failure, String[] arguments) {

@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -52,6 +54,35 @@ class CommandLineTest {
     assertEquals(
         "g,o urn:store:drugs,é urn:store:genes,2",
         csv("SELECT ?g ?o { GRAPH ?g { ?s <urn:folder> ?o } } ORDER BY ?g"));
+  }
+
+  @Test
+  void keysThatDifferOnlyInAnUmlautAreTwoKeys() {
+    for (String key : new String[] {"Müller", "Möller", "Möller"}) {
+      succeeds("update", url, "--idempotency-key", key, "INSERT DATA { [] <urn:keyed> 1 }");
+    }
+    assertEquals("n 2", csv("SELECT (COUNT(*) AS ?n) { ?s <urn:keyed> 1 }"));
+  }
+
+  @Test
+  void outputThatCannotBeWrittenFailsTheCommand() {
+    PrintStream usual = System.out;
+    PrintStream closed = new PrintStream(OutputStream.nullOutputStream(), true, UTF_8);
+    closed.close();
+    System.setOut(closed);
+    try {
+      assertEquals(1, Main.run("query", url, "ASK {}"));
+    } finally {
+      System.setOut(usual);
+    }
+  }
+
+  @Test
+  void eachStoreThatWasNotLoadedHasItsOwnCause() throws IOException {
+    Files.writeString(folder.resolve("drugs.nt"), "oops\n");
+    Files.writeString(folder.resolve("genes.nt"), "\n\noops\n");
+    failsWith("drugs.nt, line 1", "load", url, folder);
+    failsWith("genes.nt, line 3", "load", url, folder);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
@@ -20,10 +21,12 @@ import dev.hindsight.node.config.RolePlacement;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Changer implements AutoCloseable {
   private static final Duration CATCH_UP_LIMIT = Duration.ofHours(6);
+  private static final long EXIT_MILLIS = 1500;
+  private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
@@ -123,6 +128,32 @@ final class Changer implements AutoCloseable {
     }
     System.out.printf(
         "%s has a %s copy of %s.%n", node, voting ? "voting" : "read-only", nameOf(shard));
+    if (voting) {
+      extendMirrors(shard.store(), node);
+    }
+  }
+
+  /** Gives a voter of a store its part of the mirrors that the store hosts. */
+  void extendMirrors(int host, String node) throws IOException {
+    Layout layout = operator.layout();
+    for (Store store : layout.liveStores()) {
+      List<Shard> shards = layout.shardsOf(store.id());
+      if (store.id() == host
+          || shards.stream()
+              .flatMap(shard -> shard.followers().stream())
+              .noneMatch(follower -> follower.hostStore() == host)) {
+        continue;
+      }
+      for (Shard shard : shards) {
+        if (layout.mirroringNodes(shard, host).contains(node)) {
+          if (!shard.nodes().contains(node)) {
+            amend(new LayoutChange.AddMirrorCopy(shard.id(), node, host));
+            System.out.println(node + " mirrors " + nameOf(shard) + ".");
+          }
+          awaitCopies(shard, List.of(node));
+        }
+      }
+    }
   }
 
   void dropCopy(Shard shard, String node) throws IOException {
@@ -146,6 +177,35 @@ final class Changer implements AutoCloseable {
         () ->
             operator.reports(nodes).values().stream()
                 .allMatch(report -> report.readyShards().contains(shard.id())));
+  }
+
+  /** Has a node's process end, and returns its life. A silent node is waited for. */
+  long endProcess(String node) {
+    AtomicLong life = new AtomicLong();
+    await(
+        node + " to answer, so that it can be restarted",
+        SILENCE_LIMIT,
+        () -> {
+          NodeReport report = operator.report(node);
+          life.set(report.life());
+          return report.state().answers();
+        });
+    await(
+        node + " to take the order to restart",
+        SILENCE_LIMIT,
+        () -> {
+          NodeReport report = operator.report(node);
+          return report.state().answers() && (report.life() != life.get() || takesExit(node));
+        });
+    return life.get();
+  }
+
+  private boolean takesExit(String node) {
+    return Fiber.await(
+        operator
+            .network()
+            .call(node, Service.NODE, NodeControl.Request.EXIT.encode(), EXIT_MILLIS)
+            .handle((_, failure) -> failure == null));
   }
 
   void awaitReady(String node, long formerLife) {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
       NodeCommands.AddNode.class,
       NodeCommands.AddGateway.class,
       NodeCommands.Replace.class,
-      NodeCommands.Drain.class,
+      DrainCommand.class,
       NodeCommands.RemoveNode.class,
       NodeCommands.Restart.class,
       TrustCommands.Set.class,

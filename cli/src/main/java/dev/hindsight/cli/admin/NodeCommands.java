@@ -1,11 +1,8 @@
 package dev.hindsight.cli.admin;
 
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.LocalCluster;
-import dev.hindsight.node.NodeControl;
-import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -16,17 +13,13 @@ import dev.hindsight.node.deploy.Deployment;
 import dev.hindsight.node.deploy.Host;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +28,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that add, replace, empty, remove and restart nodes. */
+/** The commands that add, replace, remove and restart nodes. */
 final class NodeCommands {
+  private static final Duration SPARE_LIMIT = Duration.ofSeconds(15);
+
   private NodeCommands() {}
 
   /** Where a node of a cluster on real machines runs. */
@@ -59,15 +54,20 @@ final class NodeCommands {
       changer.operator().layout();
       ClusterConfig config = cluster.config();
       int usualPort = ((Address.Tcp) Address.parse(config.nodes().getFirst().address())).port();
+      Host place = Host.of(host, zone, usualPort, List.of());
       cluster.reconfigure(
-          Deployment.put(
-              cluster.folder(),
-              config,
-              name,
-              roles,
-              Host.of(host, zone, usualPort, List.of()),
-              port == null ? config.gateways().getFirst().getPort() : port));
+          present ->
+              Deployment.put(
+                  cluster.folder(),
+                  present,
+                  name,
+                  roles,
+                  place,
+                  port == null ? config.gateways().getFirst().getPort() : port));
       changer.announce(cluster.config().node(name));
+      if (roles.contains(Role.GATEWAY)) {
+        RootTokens.withholdIfEnded(cluster.folder(), config.gateways(), name);
+      }
       System.out.printf(
           "Copy %s and the files in %s to %s, and run there:%n"
               + "  hindsight node --config cluster.json --name %s --data DIR%n",
@@ -175,7 +175,7 @@ final class NodeCommands {
       // Just after another change, a copy may be catching up for a moment.
       Usage.require(
           Polling.await(
-              Duration.ofSeconds(15),
+              SPARE_LIMIT,
               () ->
                   changer.operator().reports(others).values().stream()
                           .filter(report -> report.state().isReady())
@@ -185,53 +185,19 @@ final class NodeCommands {
     }
   }
 
-  @Command(name = "drain", description = "Move every replica that a node holds to other nodes.")
-  static final class Drain extends ChangeCommand {
-    @Parameters(paramLabel = "NAME")
-    String name = "";
-
-    @Option(
-        names = "--on",
-        split = ",",
-        paramLabel = "NODE",
-        description = "Where to. Default: new processes locally, and else the emptiest nodes.")
-    List<String> on = List.of();
-
-    @Override
-    void change(Changer changer) throws IOException {
-      changer.cluster().config().node(name);
-      on.forEach(changer::requireReplicaNode);
-      for (Shard shard : changer.operator().layout().shardsOn(name)) {
-        if (shard.voters().contains(name) && !shard.retired()) {
-          boolean spawning = on.isEmpty() && changer.cluster().isLocal();
-          changer.addCopy(
-              shard, spawning ? changer.spawnFor(shard) : emptiest(changer, shard), true);
-        }
-        if (!shard.retired()) {
-          changer.dropCopy(shard, name);
-        }
-      }
-      System.out.println(name + " holds nothing.");
-    }
-
-    /** Prefers a zone in which the shard has no other voter. */
-    private String emptiest(Changer changer, Shard shard) throws IOException {
-      ClusterConfig config = changer.cluster().config();
-      Layout layout = changer.operator().layout();
-      List<@Nullable String> zones = new ArrayList<>();
-      shard.voters().stream()
-          .filter(voter -> !voter.equals(name))
-          .forEach(voter -> zones.add(config.node(voter).zone()));
-      Map<String, NodeReport> candidates =
-          changer.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
-      candidates.values().removeIf(report -> !report.state().answers());
-      return candidates.keySet().stream()
-          .filter(node -> !shard.voters().contains(node))
-          .min(
-              Comparator.<String>comparingInt(
-                      node -> Collections.frequency(zones, config.node(node).zone()))
-                  .thenComparingInt(node -> layout.shardsOn(node).size()))
-          .orElseThrow(() -> Usage.error("no other node can take a copy; add one"));
+  /** A cluster's only gateway can be restarted, and so can one that is not serving anyway. */
+  private static void requireAnotherGateway(Changer changer, NodeConfig node) {
+    List<String> others = new ArrayList<>(changer.cluster().config().namesWith(Role.GATEWAY));
+    if (others.remove(node.name())
+        && !others.isEmpty()
+        && changer.operator().report(node.name()).state().isReady()) {
+      Usage.require(
+          Polling.await(
+              SPARE_LIMIT,
+              () ->
+                  changer.operator().reports(others).values().stream()
+                      .anyMatch(report -> report.state().isReady())),
+          "without %s, no other gateway is ready".formatted(node.name()));
     }
   }
 
@@ -258,10 +224,9 @@ final class NodeCommands {
         cluster.stop(List.of(name));
       }
       cluster.reconfigure(
-          cluster
-              .config()
-              .withNodes(
-                  cluster.config().nodes().stream().filter(other -> other != node).toList()));
+          present ->
+              present.withNodes(
+                  present.nodes().stream().filter(other -> !other.name().equals(name)).toList()));
       System.out.println(name + " is no longer part of the cluster.");
     }
   }
@@ -294,15 +259,13 @@ final class NodeCommands {
           Fiber.sleepNanos(Math.max(0, nextGatewayNanos - System.nanoTime()));
         }
         requireSpare(changer, node);
-        long formerLife = changer.operator().report(node.name()).life();
+        requireAnotherGateway(changer, node);
+        long formerLife = 0;
         if (cluster.isLocal()) {
           cluster.stop(List.of(node.name()));
           cluster.start(node.name());
         } else {
-          changer
-              .operator()
-              .network()
-              .tell(node.name(), Service.NODE, NodeControl.Request.EXIT.encode());
+          formerLife = changer.endProcess(node.name());
         }
         changer.awaitReady(node.name(), formerLife);
         if (node.has(Role.GATEWAY)) {

@@ -31,9 +31,13 @@ final class TrustCommands {
       LocalCluster cluster = changer.cluster();
       options.checkStores(cluster);
       Settings former = cluster.config().settings();
-      Settings next = options.over(former);
-      changer.publish(next.policy());
-      cluster.reconfigure(cluster.config().withSettings(next));
+      cluster.reconfigure(
+          present -> {
+            Settings changed = options.over(present.settings());
+            changer.publish(changed.policy());
+            return present.withSettings(changed);
+          });
+      Settings next = cluster.config().settings();
       System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {
         renew(cluster, cluster.config().namesWith(Role.GATEWAY));

@@ -85,17 +85,18 @@ final class UpCommand implements Callable<Integer> {
     cluster.requireLocal();
     ClusterConfig config = cluster.config();
     settings.checkStores(cluster);
-    ClusterConfig changed = config.withSettings(settings.over(config.settings()));
     boolean moves = port != null && port != config.gateways().getFirst().getPort();
-    if (port != null && moves) {
-      changed = LocalCluster.withGatewaysFrom(changed, port);
-    }
-    if (!changed.equals(config)) {
+    LocalCluster.Edit edit =
+        present -> {
+          ClusterConfig changed = present.withSettings(settings.over(present.settings()));
+          return port != null && moves ? LocalCluster.withGatewaysFrom(changed, port) : changed;
+        };
+    if (!edit.of(config).equals(config)) {
       Usage.require(
           !(moves || settings.needRestart(config.settings()))
               || cluster.names().stream().allMatch(name -> cluster.process(name).find().isEmpty()),
           "run 'cluster down' before changing the cluster's ports or settings");
-      cluster.reconfigure(changed);
+      cluster.reconfigure(edit);
     }
     List<String> unused =
         Stream.concat(TopologyOptions.NAMES.stream(), Stream.of("--nodes", "--node-port"))

@@ -126,13 +126,12 @@ public final class LoadCommand implements Callable<Integer> {
     List<String> failed =
         loads.keySet().stream()
             .filter(name -> requireNonNull(loads.get(name)).isCompletedExceptionally())
+            .map(
+                name ->
+                    name + ": " + Usage.describe(requireNonNull(loads.get(name)).exceptionNow()))
             .toList();
     if (!failed.isEmpty()) {
-      throw Usage.error(
-          "could not load %s: %s"
-              .formatted(
-                  String.join(", ", failed),
-                  Usage.describe(requireNonNull(loads.get(failed.getFirst())).exceptionNow())));
+      throw Usage.error("could not load " + String.join("; nor ", failed));
     }
     return loads.values().stream().mapToLong(CompletableFuture::join).sum();
   }

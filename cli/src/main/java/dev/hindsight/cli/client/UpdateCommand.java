@@ -31,11 +31,16 @@ public final class UpdateCommand implements Callable<Integer> {
               .header("Content-Type", "application/sparql-update")
               .POST(text.body());
       HttpResponse<InputStream> response =
-          client.send(key == null ? request : request.header("Idempotency-Key", key));
+          client.send(key == null ? request : request.header("Idempotency-Key", inAscii(key)));
       response.body().close();
       System.out.println(
           "Committed at version " + response.headers().firstValue("Hindsight-Version").orElse("?"));
     }
     return 0;
+  }
+
+  /** Java's client would send a question mark for any other character. */
+  private static String inAscii(String key) {
+    return key.matches("[ -~]*") ? key : GatewayClient.escape(key);
   }
 }

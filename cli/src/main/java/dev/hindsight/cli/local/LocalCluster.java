@@ -1,5 +1,8 @@
 package dev.hindsight.cli.local;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -14,6 +17,8 @@ import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Address;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +36,7 @@ import java.util.stream.IntStream;
  * knows is in its folder, so any process can pick the cluster up.
  */
 public final class LocalCluster {
+  private static final String LOCK_FILE = "cluster.lock";
   private static final String LOOPBACK = "127.0.0.1:";
   private static final Duration START_LIMIT = Duration.ofMinutes(10);
   private static final Duration DOWN_LIMIT = Duration.ofSeconds(20);
@@ -128,11 +134,24 @@ public final class LocalCluster {
     return folder;
   }
 
-  /** Nodes read the configuration when they start. */
-  public void reconfigure(ClusterConfig changed) throws IOException {
-    ClusterConfig next = changed.keepingGraphBaseOf(config);
-    next.write(folder.resolve(ClusterConfig.FILE_NAME));
-    config = next;
+  /** A change of the configuration. */
+  public interface Edit {
+    ClusterConfig of(ClusterConfig present) throws IOException;
+  }
+
+  /**
+   * Changes the configuration as it is now, since other commands may have run beside this one.
+   * Nodes read it when they start.
+   */
+  public void reconfigure(Edit edit) throws IOException {
+    Path file = folder.resolve(ClusterConfig.FILE_NAME);
+    try (FileChannel lock = FileChannel.open(folder.resolve(LOCK_FILE), CREATE, WRITE);
+        FileLock _ = lock.lock()) {
+      config = ClusterConfig.read(file);
+      ClusterConfig next = edit.of(config).keepingGraphBaseOf(config);
+      next.write(file);
+      config = next;
+    }
   }
 
   /** The prefix with the first number that no node has, or has left a folder under. */
@@ -147,15 +166,18 @@ public final class LocalCluster {
 
   /** Adds a node, on the next free addresses, to the configuration. */
   public NodeConfig addNode(String namePrefix, Role role) throws IOException {
+    reconfigure(present -> present.withNode(nextNode(namePrefix, role)));
+    return config.nodes().getLast();
+  }
+
+  private NodeConfig nextNode(String namePrefix, Role role) {
     String name = freeName(namePrefix);
     String address =
         Address.parse(config.nodes().getLast().address()) instanceof Address.Tcp last
             ? loopback(last.port() + 1)
             : unixAddress();
     String http = role == Role.GATEWAY ? loopback(config.gateways().getLast().getPort() + 1) : null;
-    NodeConfig node = new NodeConfig(name, List.of(role), address, http, null, Map.of());
-    reconfigure(config.withNode(node));
-    return node;
+    return new NodeConfig(name, List.of(role), address, http, null, Map.of());
   }
 
   public NodeProcess process(String name) {

@@ -1,0 +1,137 @@
+package dev.hindsight.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.node.NodeReport;
+import dev.hindsight.node.config.ClusterConfig;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.TextFiles;
+import dev.hindsight.node.config.Usage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Empties a node. Each copy is added elsewhere before it is dropped. */
+@Command(name = "drain", description = "Move every replica that a node holds to other nodes.")
+final class DrainCommand extends ChangeCommand {
+  @Parameters(paramLabel = "NAME")
+  String name = "";
+
+  @Option(
+      names = "--on",
+      split = ",",
+      paramLabel = "NODE",
+      description = "Where to. Default: new processes locally, and else the emptiest nodes.")
+  List<String> on = List.of();
+
+  @Override
+  void change(Changer changer) throws IOException {
+    changer.cluster().config().node(name);
+    on.forEach(changer::requireReplicaNode);
+    // Voters first, since mirrors go where their hosts' voters have gone.
+    for (Shard shard : held(changer)) {
+      if (shard.voters().contains(name)) {
+        String target = target(changer, shard, shard.voters());
+        Usage.require(target != null, "no other node can take a copy; add one");
+        changer.addCopy(current(changer, shard), requireNonNull(target), true);
+        drop(changer, shard);
+      }
+    }
+    for (Shard shard : held(changer)) {
+      moveFollower(changer, current(changer, shard));
+      drop(changer, shard);
+    }
+    System.out.println(name + " holds nothing.");
+  }
+
+  private List<Shard> held(Changer changer) throws IOException {
+    return changer.operator().layout().shardsOn(name).stream()
+        .filter(shard -> !shard.retired())
+        .toList();
+  }
+
+  private static Shard current(Changer changer, Shard shard) throws IOException {
+    return changer.operator().layout().shard(shard.id());
+  }
+
+  private void moveFollower(Changer changer, Shard shard) throws IOException {
+    int host =
+        shard.followers().stream()
+            .filter(follower -> follower.node().equals(name))
+            .findAny()
+            .orElseThrow()
+            .hostStore();
+    if (host == shard.store()) {
+      // Where every node that could take it has the shard already, there is nothing to move.
+      String target = target(changer, shard, shard.nodes());
+      if (target != null) {
+        changer.addCopy(shard, target, false);
+      }
+    } else {
+      for (String node : changer.operator().layout().mirroringNodes(shard, host)) {
+        if (!shard.nodes().contains(node)) {
+          changer.extendMirrors(host, node);
+        }
+      }
+    }
+  }
+
+  private void drop(Changer changer, Shard shard) throws IOException {
+    changer.dropCopy(shard, name);
+    Files.deleteIfExists(moveFile(changer, shard));
+  }
+
+  /** Names where a copy is going, so that a run after an interruption adds no second one. */
+  private Path moveFile(Changer changer, Shard shard) {
+    return changer.cluster().folder().resolve("draining-%s-%d".formatted(name, shard.id()));
+  }
+
+  private @Nullable String target(Changer changer, Shard shard, List<String> taken)
+      throws IOException {
+    Path file = moveFile(changer, shard);
+    String begun = Files.exists(file) ? TextFiles.read(file) : "";
+    if (shard.nodes().contains(begun)) {
+      return begun;
+    }
+    String chosen = choose(changer, shard, taken);
+    if (chosen != null) {
+      TextFiles.writePrivate(file, chosen);
+    }
+    return chosen;
+  }
+
+  /** A node other than those taken. It prefers a zone in which the shard has no other voter. */
+  private @Nullable String choose(Changer changer, Shard shard, List<String> taken)
+      throws IOException {
+    if (on.isEmpty() && changer.cluster().isLocal()) {
+      return changer.spawnFor(shard);
+    }
+    ClusterConfig config = changer.cluster().config();
+    Layout layout = changer.operator().layout();
+    List<@Nullable String> zones = new ArrayList<>();
+    shard.voters().stream()
+        .filter(voter -> !voter.equals(name))
+        .forEach(voter -> zones.add(config.node(voter).zone()));
+    Map<String, NodeReport> candidates =
+        changer.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
+    candidates.values().removeIf(report -> !report.state().answers());
+    return candidates.keySet().stream()
+        .filter(node -> !taken.contains(node))
+        .min(
+            Comparator.<String>comparingInt(
+                    node -> Collections.frequency(zones, config.node(node).zone()))
+                .thenComparingInt(node -> layout.shardsOn(node).size()))
+        .orElse(null);
+  }
+}

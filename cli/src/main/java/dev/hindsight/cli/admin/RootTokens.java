@@ -1,0 +1,51 @@
+package dev.hindsight.cli.admin;
+
+import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.GatewaySettings;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.TextFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The operator's copy of the root token may be one that the gateways no longer have. */
+final class RootTokens {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private RootTokens() {}
+
+  /** Gives a new gateway a root token of its own, if a running one refuses the operator's. */
+  static void withholdIfEnded(Path folder, List<URI> gateways, String node) throws IOException {
+    Secrets operator = new Secrets(folder);
+    if (isRefused(operator, gateways)) {
+      Path issued = operator.issuedTo(node).adminToken();
+      TextFiles.writePrivate(issued, GatewaySettings.newToken() + "\n");
+      System.out.printf(
+          "The gateways refuse %s, so %s holds a new root token. Put theirs in both, if they have another.%n",
+          operator.adminToken(), issued);
+    }
+  }
+
+  /** Asks until one gateway has judged it. */
+  private static boolean isRefused(Secrets operator, List<URI> gateways) throws IOException {
+    String token = operator.rootToken();
+    for (URI gateway : gateways) {
+      try (GatewayClient client =
+          new GatewayClient(gateway.toString(), token, operator.authority())) {
+        client.json(client.request("/queries").timeout(PATIENCE));
+        return false;
+      } catch (HindsightException failure) {
+        if (failure.code() == ErrorCode.UNAUTHENTICATED) {
+          return true;
+        }
+      } catch (IOException _) {
+        // It is down, and the next may answer.
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.hindsight.conformance;
+
+import static dev.hindsight.conformance.Shell.failsWith;
+import static dev.hindsight.conformance.Shell.succeeds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.config.Role;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A command has done all that it reports. */
+@Timeout(400)
+class OperatorCommandsTest {
+  private static Shard shardOf(String store, TestCluster cluster) throws IOException {
+    try (AdminClient operator = cluster.local().connect()) {
+      Layout layout = operator.layout();
+      return layout.shardsOf(layout.store(store).id()).getFirst();
+    }
+  }
+
+  private static List<String> followers(String store, TestCluster cluster) throws IOException {
+    return shardOf(store, cluster).followers().stream().map(each -> each.node()).toList();
+  }
+
+  @Test
+  void mirrorsAndReadOnlyReplicasMoveWithADrain() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
+      cluster.command("add-mirror", "a=b");
+      cluster.command("drain", "node-2", "--on=node-3");
+      assertEquals(List.of("node-3"), followers("a", cluster));
+      cluster.command("drop-mirror", "a=b");
+      assertEquals(List.of(), followers("a", cluster));
+
+      cluster.command("add-replica", "a", "--on=node-2", "--read-only");
+      cluster.command("drain", "node-2", "--on=node-3");
+      assertEquals(List.of("node-3"), followers("a", cluster));
+    }
+  }
+
+  @Test
+  void aDrainThatWasInterruptedEndsWithAsManyVotersAsItBeganWith() throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-node");
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
+      // Its output fails just when it tells of the new voter.
+      PrintStream usual = System.out;
+      System.setOut(
+          new PrintStream(
+              new OutputStream() {
+                @Override
+                public void write(int unit) {
+                  throw new IllegalStateException("interrupted");
+                }
+              },
+              true,
+              UTF_8));
+      try {
+        assertThrows(
+            IllegalStateException.class,
+            () -> cluster.command("drain", "node-2", "--on=node-3,node-4"));
+      } finally {
+        System.setOut(usual);
+      }
+      assertEquals(2, shardOf("b", cluster).voters().size());
+      cluster.command("drain", "node-2", "--on=node-3,node-4");
+      assertEquals(1, shardOf("b", cluster).voters().size());
+    }
+  }
+
+  @Test
+  void aLongCommandKeepsWhatAnotherSetMeanwhile() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      LocalCluster asOpenedBefore = cluster.local();
+      cluster.command("set", "--no-copy=a");
+      asOpenedBefore.addNode("node-", Role.REPLICA);
+      assertEquals(List.of("a"), cluster.local().config().settings().noCopy());
+    }
+  }
+
+  @Test
+  void theLastRunningGatewayIsNotRestarted() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.up("--replicas=1", "--ledgers=1", "--gateways=2", "--planners=1")) {
+      LocalCluster local = cluster.local();
+      local.process(local.config().namesWith(Role.GATEWAY).getLast()).kill();
+      failsWith("no other gateway", "cluster", "restart", "gateway-1", "--dir", local.folder());
+    }
+  }
+
+  private static Path init(Path folder, int machines) throws IOException {
+    int port = TestCluster.freePorts();
+    Path out = folder.resolve("out");
+    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(machines));
+    succeeds(
+        "cluster",
+        "init",
+        "--hosts=" + hosts,
+        "--out=" + out,
+        "--replicas=" + machines,
+        "--port=" + port,
+        "--node-port=" + (port + 4));
+    return out;
+  }
+
+  @Test
+  void aNewGatewayDoesNotGetARootTokenThatWasReplaced(@TempDir Path folder) throws IOException {
+    Path out = init(folder, 1);
+    Secrets operator = new Secrets(out);
+    String name = LocalCluster.open(out).names().getFirst();
+    Files.writeString(operator.issuedTo(name).adminToken(), "the-present-token");
+    try (Machines machines = new Machines(folder, out)) {
+      machines.startOnItsOwnFiles(name);
+      machines.awaitReady();
+      succeeds(
+          "cluster", "add-gateway", "--dir", out, "--host=127.0.0.1:" + TestCluster.freePorts());
+      assertNotEquals(operator.rootToken(), operator.issuedTo("gateway-1").rootToken());
+    }
+  }
+
+  private static void signal(Process process, String name) throws Exception {
+    assertEquals(0, new ProcessBuilder("kill", name, "" + process.pid()).start().waitFor());
+  }
+
+  @Test
+  void aPausedNodeIsNotTakenForRestarted(@TempDir Path folder) throws Exception {
+    Path out = init(folder, 3);
+    try (Machines machines = new Machines(folder, out)) {
+      for (String name : List.of("node-1", "node-2", "node-3")) {
+        machines.startOnItsOwnFiles(name);
+      }
+      machines.awaitReady();
+      Process old = machines.process("node-1");
+      signal(old, "-STOP");
+      var restart =
+          CompletableFuture.runAsync(() -> succeeds("cluster", "restart", "node-1", "--dir", out));
+      Fiber.sleepNanos(12_000_000_000L);
+      signal(old, "-CONT");
+      CompletableFuture.anyOf(restart, old.onExit()).join();
+      assertFalse(old.isAlive());
+      machines.start("node-1");
+      restart.join();
+    }
+  }
+}

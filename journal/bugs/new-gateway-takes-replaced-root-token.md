@@ -1,0 +1,10 @@
+# A new gateway took a root token that had been replaced
+
+Status: fixed
+
+- **Found by** a tester of the operator's tools.
+- **How it showed.** The former token read data through a gateway from `add-gateway`.
+- **Cause.** The command copied the operator's `admin.token`, which the manual had not said to change.
+- **Fix.** It first tries that token on a running gateway. If it is refused, the new gateway gets a new one, and the operator is told.
+- **Test.** `OperatorCommandsTest.aNewGatewayDoesNotGetARootTokenThatWasReplaced`
+- **Notes.** Revoking the former token when a gateway starts with another was rejected: one wrong file would end the real token. If no gateway answers, the file is copied as before.
