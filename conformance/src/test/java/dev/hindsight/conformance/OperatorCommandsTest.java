@@ -91,6 +91,22 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aDrainDoesNotRefillANodeThatWasDrained(@TempDir Path folder) throws IOException {
+    Path out = init(folder, 3, "--replicas=1", "--shards=3");
+    try (Machines machines = new Machines(folder, out)) {
+      for (String name : List.of("node-1", "node-2", "node-3")) {
+        machines.startOnItsOwnFiles(name);
+      }
+      machines.awaitReady();
+      succeeds("cluster", "drain", "node-2", "--dir", out);
+      succeeds("cluster", "drain", "node-3", "--dir", out);
+      try (AdminClient operator = LocalCluster.open(out).connect()) {
+        assertEquals(3, operator.layout().shardsOn("node-1").size());
+      }
+    }
+  }
+
+  @Test
   void aLongCommandKeepsWhatAnotherSetMeanwhile() throws IOException {
     try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
       LocalCluster asOpenedBefore = cluster.local();
@@ -110,7 +126,8 @@ class OperatorCommandsTest {
     }
   }
 
-  private static Path init(Path folder, int machines) throws IOException {
+  private static Path init(Path folder, int machines, String replicas, String shards)
+      throws IOException {
     int port = TestCluster.freePorts();
     Path out = folder.resolve("out");
     Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(machines));
@@ -119,7 +136,8 @@ class OperatorCommandsTest {
         "init",
         "--hosts=" + hosts,
         "--out=" + out,
-        "--replicas=" + machines,
+        replicas,
+        shards,
         "--port=" + port,
         "--node-port=" + (port + 4));
     return out;
@@ -127,7 +145,7 @@ class OperatorCommandsTest {
 
   @Test
   void aNewGatewayDoesNotGetARootTokenThatWasReplaced(@TempDir Path folder) throws IOException {
-    Path out = init(folder, 1);
+    Path out = init(folder, 1, "--replicas=1", "--shards=1");
     Secrets operator = new Secrets(out);
     String name = LocalCluster.open(out).names().getFirst();
     Files.writeString(operator.issuedTo(name).adminToken(), "the-present-token");
@@ -146,7 +164,7 @@ class OperatorCommandsTest {
 
   @Test
   void aPausedNodeIsNotTakenForRestarted(@TempDir Path folder) throws Exception {
-    Path out = init(folder, 3);
+    Path out = init(folder, 3, "--replicas=3", "--shards=1");
     try (Machines machines = new Machines(folder, out)) {
       for (String name : List.of("node-1", "node-2", "node-3")) {
         machines.startOnItsOwnFiles(name);

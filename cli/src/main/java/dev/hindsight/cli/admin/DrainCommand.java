@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
@@ -10,6 +12,8 @@ import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +43,28 @@ final class DrainCommand extends ChangeCommand {
   void change(Changer changer) throws IOException {
     changer.cluster().config().node(name);
     on.forEach(changer::requireReplicaNode);
-    // Voters first, since mirrors go where their hosts' voters have gone.
+    // Drains take turns, or each would fill the node that the other empties.
+    try (FileChannel turn = FileChannel.open(file(changer, "drain.lock"), CREATE, WRITE);
+        FileLock _ = turn.lock()) {
+      // A split may leave new shards here meanwhile.
+      while (!held(changer).isEmpty()) {
+        moveAll(changer);
+      }
+      TextFiles.writePrivate(drainedMark(changer, name), "");
+    }
+    System.out.println(name + " holds nothing.");
+  }
+
+  private static Path file(Changer changer, String fileName) {
+    return changer.cluster().folder().resolve(fileName);
+  }
+
+  private static Path drainedMark(Changer changer, String node) {
+    return file(changer, "drained-" + node);
+  }
+
+  /** Voters first, since mirrors go where their hosts' voters have gone. */
+  private void moveAll(Changer changer) throws IOException {
     for (Shard shard : held(changer)) {
       if (shard.voters().contains(name)) {
         String target = target(changer, shard, shard.voters());
@@ -49,10 +74,11 @@ final class DrainCommand extends ChangeCommand {
       }
     }
     for (Shard shard : held(changer)) {
-      moveFollower(changer, current(changer, shard));
-      drop(changer, shard);
+      if (!shard.voters().contains(name)) {
+        moveFollower(changer, current(changer, shard));
+        drop(changer, shard);
+      }
     }
-    System.out.println(name + " holds nothing.");
   }
 
   private List<Shard> held(Changer changer) throws IOException {
@@ -94,7 +120,7 @@ final class DrainCommand extends ChangeCommand {
 
   /** Names where a copy is going, so that a run after an interruption adds no second one. */
   private Path moveFile(Changer changer, Shard shard) {
-    return changer.cluster().folder().resolve("draining-%s-%d".formatted(name, shard.id()));
+    return file(changer, "draining-%s-%d".formatted(name, shard.id()));
   }
 
   private @Nullable String target(Changer changer, Shard shard, List<String> taken)
@@ -111,7 +137,10 @@ final class DrainCommand extends ChangeCommand {
     return chosen;
   }
 
-  /** A node other than those taken. It prefers a zone in which the shard has no other voter. */
+  /**
+   * A node other than those taken. One that was drained comes last, and a zone with no other voter
+   * first.
+   */
   private @Nullable String choose(Changer changer, Shard shard, List<String> taken)
       throws IOException {
     if (on.isEmpty() && changer.cluster().isLocal()) {
@@ -129,8 +158,11 @@ final class DrainCommand extends ChangeCommand {
     return candidates.keySet().stream()
         .filter(node -> !taken.contains(node))
         .min(
-            Comparator.<String>comparingInt(
-                    node -> Collections.frequency(zones, config.node(node).zone()))
+            Comparator.<String, Boolean>comparing(
+                    node ->
+                        layout.shardsOn(node).stream().allMatch(Shard::retired)
+                            && Files.exists(drainedMark(changer, node)))
+                .thenComparingInt(node -> Collections.frequency(zones, config.node(node).zone()))
                 .thenComparingInt(node -> layout.shardsOn(node).size()))
         .orElse(null);
   }
