@@ -152,6 +152,10 @@
           <!-- Most tests wait more than they compute, so one JVM leaves a large machine idle. -->
           <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <properties>
+            <!-- A test that hangs fails by name. -->
+            <configurationParameters>junit.jupiter.execution.timeout.default = 20m</configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** A real cluster of processes for a test. Closing it kills them and deletes its folder. */
@@ -25,6 +26,10 @@ public final class TestCluster implements AutoCloseable {
 
   private static final int FORK = Integer.getInteger("fork", 0) % FORKS;
   private static final int BLOCK_PORTS = 16;
+
+  /** Blocks go in turn, since one that was handed out looks free until its nodes have started. */
+  private static final AtomicInteger NEXT_BLOCK =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(BLOCKS));
 
   private final Path folder;
   private final Thread onExit = new Thread(this::destroy);
@@ -60,7 +65,7 @@ public final class TestCluster implements AutoCloseable {
   /** The first of sixteen free ports, below those that the system gives to outgoing connections. */
   public static int freePorts() {
     while (true) {
-      int block = ThreadLocalRandom.current().nextInt(BLOCKS / FORKS) * FORKS + FORK;
+      int block = NEXT_BLOCK.getAndIncrement() % (BLOCKS / FORKS) * FORKS + FORK;
       int first = FIRST_PORT + BLOCK_PORTS * block;
       if (IntStream.range(first, first + BLOCK_PORTS).allMatch(TestCluster::isFree)) {
         return first;
