@@ -132,6 +132,11 @@ public final class Layout {
     return addresses;
   }
 
+  /** The same under a later epoch. */
+  public Layout inEpoch(long later) {
+    return new Layout(later, stores, shards, addresses);
+  }
+
   /** The layout after a change made before any data exists. An impossible change is thrown. */
   public Layout with(LayoutChange change) {
     return new LayoutEditor(this, _ -> 0).apply(change);

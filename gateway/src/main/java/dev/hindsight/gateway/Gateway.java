@@ -17,6 +17,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.LastingReads;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.forward.Forwarder;
@@ -35,6 +36,7 @@ import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.cache.ResultCache;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.run.QueryEngine;
@@ -125,7 +127,10 @@ public final class Gateway implements AutoCloseable {
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
     learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
-    ResultCache results = new ResultCache(learner, settings.copies()::uncopiedStores);
+    ledger.listen(writer.confirmations());
+    // A kept result passed this once, and no commit has touched it since.
+    QueryRunner lasting = new LastingReads(learner, writer.confirmations());
+    ResultCache results = new ResultCache(lasting, settings.copies()::uncopiedStores);
     keepCurrent(engine.keyFilters(), results, admission.writes(), ledger);
     Callers callers =
         new Callers(

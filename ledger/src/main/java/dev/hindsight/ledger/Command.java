@@ -9,6 +9,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request to the ledger's state machine. Sending one twice does no harm. */
@@ -104,7 +105,28 @@ public sealed interface Command {
   record Open(Layout layout) implements Command {}
 
   /**
-   * Goes on after commits may have been lost. Only an operator sends it.
+   * Begins an {@linkplain Eras era}, once for each name. The leader sends it after a cold start.
+   */
+  record Begin(long era) implements Command {}
+
+  /** If the node knows more than the ledger does, the ledger stops until it is rebuilt. */
+  record Objection(String node, Testimony testimony) implements Command {}
+
+  /**
+   * Goes on from a log that may lack commits, in a new era. Only an operator sends it.
+   *
+   * @param waived the names of stores that are not waited for: see {@link Waivers}
+   */
+  record Resume(long era, List<String> waived) implements Command {}
+
+  /** Ends the waiver of a store that has confirmed the ledger. The leader sends it. */
+  record Readmit(int store) implements Command {}
+
+  /** Says, by shard, a commit that a majority of its voters has synced. Writers send it. */
+  record Confirmed(Map<Integer, Long> commits) implements Command {}
+
+  /**
+   * Goes on with what the replicas know, after commits were lost. Only an operator sends it.
    *
    * @param nonce random, so that it takes effect once
    * @param layout the newest that any replica knows; taken if it is newer than the ledger's
@@ -112,6 +134,7 @@ public sealed interface Command {
    *     with the counts of all that replicas hold
    * @param settings if there are any, they take the place of all the ledger's
    * @param keys of commits that may have been lost, oldest first
+   * @param renewal null in the logs of format 3 and before
    */
   record Restore(
       long nonce,
@@ -119,8 +142,18 @@ public sealed interface Command {
       List<Tail> tails,
       CommitRecord contents,
       List<Change.Setting> settings,
-      List<UsedKey> keys)
+      List<UsedKey> keys,
+      @Nullable Renewal renewal)
       implements Command {}
+
+  /**
+   * How a rebuilt ledger begins.
+   *
+   * @param mark its era and its least version. The replicas have noted it, so no later rebuild
+   *     comes to the same versions
+   * @param drops by shard, the version that dropped it, where that is known
+   */
+  record Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived) {}
 
   /**
    * A slice of an encoded {@link Restore}, which may be too long for one command. They are sent in

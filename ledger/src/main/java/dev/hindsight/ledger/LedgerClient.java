@@ -54,6 +54,9 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Layout> layout(long knownEpoch, long waitMillis);
 
+  /** What a replica node keeps for the ledger. The member also weighs the node's testimony. */
+  CompletableFuture<Dossier> dossier(Dossier.Request request);
+
   /** Changes are heard as snapshots bring them, so an idle process hears nothing. */
   void listen(CommitListener listener);
 
@@ -72,6 +75,9 @@ public interface LedgerClient extends AutoCloseable {
                 throw new HindsightException(
                     reason == Outcome.Reason.INVALID ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY,
                     message);
+              }
+              if (outcome instanceof Outcome.Unwitnessed unsafe) {
+                throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
               }
               return ((Outcome.Committed) outcome).version();
             });

@@ -34,6 +34,14 @@ public sealed interface Outcome {
    */
   record Incarnation(long incarnation, long lastCommit, long floor) implements Outcome {}
 
+  /** It has this version, but no store could note that, so it would not outlive the ledger. */
+  record Unwitnessed(long version) implements Outcome {
+    public String message() {
+      return "it is in force as version %d, but not yet safe without the ledger: no store answers"
+          .formatted(version);
+    }
+  }
+
   record Done() implements Outcome {}
 
   /** The command changed nothing, and no late copy of a refused commit will. */

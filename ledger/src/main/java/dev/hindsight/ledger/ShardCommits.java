@@ -12,6 +12,7 @@ import java.util.Map;
  *     truncatedThrough}, and the replica must then copy a peer
  * @param lastCommit the shard's newest commit; the links stop short of it if there are many
  * @param floor see {@link #isOrphan}
+ * @param confirmed a commit that a majority of the shard is known to have synced, or 0
  * @param carried what the records carry of the first of these commits that no replica may hold
  */
 public record ShardCommits(
@@ -20,6 +21,7 @@ public record ShardCommits(
     long truncatedThrough,
     long layoutEpoch,
     long floor,
+    long confirmed,
     Map<WriteId, byte[]> carried) {
   /** One commit of a shard, and the one before it. */
   public record Link(long version, long previous, WriteId id) {}

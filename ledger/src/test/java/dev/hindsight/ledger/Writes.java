@@ -10,6 +10,7 @@ import dev.hindsight.ledger.member.Witnesses;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -23,7 +24,9 @@ public final class Writes {
           .with(new LayoutChange.AddStore("genes", List.of(REPLICAS)));
 
   public static final Witnesses EMPTY_REPLICAS =
-      _ -> CompletableFuture.completedFuture(new Witnesses.Testimony(0, Map.of(0, 0L, 1, 0L)));
+      (_, _) ->
+          CompletableFuture.completedFuture(
+              new Testimony(0, Mark.NONE, Map.of(0, 0L, 1, 0L), Set.of()));
 
   private static final long ORIGIN = new Random().nextLong();
   private static final AtomicLong SEQUENCE = new AtomicLong();

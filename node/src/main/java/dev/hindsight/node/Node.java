@@ -97,6 +97,7 @@ public final class Node {
   private Supplier<List<ShardStatus>> shards = List::of;
   private Supplier<Map<Integer, Long>> reads = Map::of;
   private @Nullable Gateway gateway;
+  private volatile @Nullable String rootHash;
 
   public Node(Path configFile, String name, @Nullable String listenHost) throws IOException {
     this.config = ClusterConfig.read(configFile);
@@ -177,6 +178,7 @@ public final class Node {
         Service.NODE,
         new NodeControl(
             () -> report(data.toFile(), certificatesEnd),
+            () -> Objects.toString(rootHash, ""),
             event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event))));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     return keep(AddressWatch.start(self, network, ledger)).displaced();
@@ -207,7 +209,7 @@ public final class Node {
                 config.namesWith(Role.LEDGER),
                 network,
                 config.firstLayout(),
-                ReplicaServer.witnesses(network),
+                ReplicaServer.witnesses(network, config.namesWith(Role.REPLICA)),
                 new LeaderCourier(network)));
     waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
@@ -253,6 +255,7 @@ public final class Node {
   private Gateway startGateway(
       Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger) throws IOException {
     Address.Tcp http = local(self.httpAddress());
+    rootHash = config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null;
     GatewaySettings settings =
         new GatewaySettings(
             http.host(),
@@ -260,7 +263,7 @@ public final class Node {
             folder,
             auditFile,
             config.graphBase(),
-            config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null,
+            rootHash,
             config.tls() ? secrets::https : null,
             config.settings().policy(),
             new CopySettings(

@@ -18,7 +18,9 @@ public final class NodeControl implements Network.Handler {
     /** Ends the process, for its service manager to start again. */
     EXIT,
     /** Adds a line to a gateway's audit log. */
-    AUDIT;
+    AUDIT,
+    /** Gives the hash of the root token that a gateway takes, or the empty string. */
+    ROOT_HASH;
 
     public byte[] encode() {
       return new Encoder().number(ordinal()).toBytes();
@@ -28,8 +30,12 @@ public final class NodeControl implements Network.Handler {
   private final Supplier<NodeReport> report;
   private final Consumer<Map<String, Object>> audit;
 
-  NodeControl(Supplier<NodeReport> report, Consumer<Map<String, Object>> audit) {
+  private final Supplier<String> rootHash;
+
+  NodeControl(
+      Supplier<NodeReport> report, Supplier<String> rootHash, Consumer<Map<String, Object>> audit) {
     this.report = report;
+    this.rootHash = rootHash;
     this.audit = audit;
   }
 
@@ -47,6 +53,9 @@ public final class NodeControl implements Network.Handler {
     Decoder in = new Decoder(request);
     switch (in.oneOf(Request.values())) {
       case REPORT -> {}
+      case ROOT_HASH -> {
+        return CompletableFuture.completedFuture(new Encoder().string(rootHash.get()).toBytes());
+      }
       case EXIT -> Thread.ofPlatform().start(() -> System.exit(0));
       case AUDIT ->
           audit.accept(

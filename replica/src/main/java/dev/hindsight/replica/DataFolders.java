@@ -31,6 +31,7 @@ final class DataFolders implements AutoCloseable {
   private static final long NARROW_RETRY_MILLIS = 60_000;
   private static final String INCOMING = "incoming";
   private static final String IN_RANGE = "in-range";
+  private static final String FILLING = "filling";
 
   /** An open folder. */
   private static final class Data {
@@ -57,13 +58,39 @@ final class DataFolders implements AutoCloseable {
   private final Consumer<HindsightException> onFailure;
   private volatile Data current;
   private boolean hasLeftovers = true;
+  private volatile boolean filling;
 
   DataFolders(Path folder, Shard shard, Consumer<HindsightException> onFailure) throws IOException {
     this.folder = Folders.create(folder);
     this.shard = shard;
     this.onFailure = onFailure;
     Folders.delete(folder.resolve(INCOMING));
-    current = openUnlessDamaged(numbers().max(Long::compare).orElse(0L));
+    filling = Files.exists(folder.resolve(FILLING));
+    long newest = numbers().max(Long::compare).orElse(0L);
+    if (!Files.exists(pathOf(newest))) {
+      beginFilling();
+    }
+    current = openUnlessDamaged(newest);
+  }
+
+  private void beginFilling() throws IOException {
+    filling = true;
+    Files.write(folder.resolve(FILLING), new byte[0]);
+    Folders.sync(folder);
+  }
+
+  /**
+   * Whether the data began empty here and has not caught up since, so that it may lack commits
+   * which this node once confirmed. The empty file {@code filling} says so. It does not block.
+   */
+  boolean isFilling() {
+    return filling;
+  }
+
+  void endFilling() throws IOException {
+    Files.deleteIfExists(folder.resolve(FILLING));
+    Folders.sync(folder);
+    filling = false;
   }
 
   private Data openUnlessDamaged(long number) throws IOException {
@@ -74,6 +101,7 @@ final class DataFolders implements AutoCloseable {
         throw failure;
       }
       LOG.warn("shard {} will be repaired from its peers: {}", shard.id(), failure.getMessage());
+      beginFilling();
       return open(number + 1);
     }
   }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The graphs that a rebuild finds. Nobody may remember the prefixes that stores had claimed, so
- * where there are too many names, prefixes are worked out from them again.
+ * The graphs that a rebuild finds. Where there are too many names, prefixes are worked out from
+ * them. Those count only if no {@link Dossier} has the true ones.
  */
 final class FoundGraphs {
   /** All of them must fit in one entry of the ledger's log. */
@@ -19,6 +19,15 @@ final class FoundGraphs {
 
   /** Whether the names have been seen to share no more prefixes. */
   private boolean diverse;
+
+  private boolean noted;
+
+  FoundGraphs() {}
+
+  FoundGraphs(GraphHomes noted) {
+    homes = noted;
+    this.noted = true;
+  }
 
   GraphHomes homes() {
     return homes;
@@ -42,6 +51,9 @@ final class FoundGraphs {
         homes = homes.listing(graph, store);
       }
     }
+    if (noted) {
+      return;
+    }
     homes =
         homes.claiming(
             shard.homes.claims().stream()
@@ -51,6 +63,7 @@ final class FoundGraphs {
 
   void shorten() {
     while (!diverse
+        && !noted
         && (homes.listed().size() > GraphHomes.MAX_LISTED || homes.bytes() > MOST_BYTES)) {
       List<GraphHomes.Claim> claims = homes.proposals(Map.of());
       diverse = claims.isEmpty();

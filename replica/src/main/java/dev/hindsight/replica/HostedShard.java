@@ -45,6 +45,7 @@ final class HostedShard {
   private Layout layout;
   private volatile @Nullable Life life;
   private volatile long appliedWhenClosed = -1;
+  private volatile boolean fillingWhenClosed = true;
   private volatile String trouble = "opening";
 
   HostedShard(Surroundings world, Path folder, Layout layout, int shard) {
@@ -85,6 +86,12 @@ final class HostedShard {
   long applied() {
     Life current = life;
     return current == null ? appliedWhenClosed : current.disk().applied();
+  }
+
+  /** See {@link DataFolders#isFilling}. */
+  boolean isFilling() {
+    Life current = life;
+    return current == null ? fillingWhenClosed : current.disk().isFilling();
   }
 
   /** Ends the incarnation, if it has one. It blocks until that applies no more. */
@@ -189,6 +196,7 @@ final class HostedShard {
         }
         return disk.failure().getNow(replica.ended().join());
       } finally {
+        fillingWhenClosed = disk.isFilling();
         appliedWhenClosed = disk.applied();
         life = null;
         replica.stop(new HindsightException(ErrorCode.NOT_READY, "the replica is starting again"));

@@ -1,10 +1,13 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.member.Witnesses;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
@@ -39,6 +42,8 @@ final class Hosting implements AutoCloseable {
   private final Surroundings world;
   private final Path folder;
   private final LayoutFile layouts;
+  private final DossierFiles dossier;
+  private final DossierKeeper keeper;
   private final Map<Integer, Long> supersededAtMillis = new HashMap<>();
 
   private final Set<Integer> kept = new HashSet<>();
@@ -53,9 +58,12 @@ final class Hosting implements AutoCloseable {
     this.world = world;
     this.folder = folder;
     layouts = new LayoutFile(folder);
+    dossier = new DossierFiles(folder);
+    keeper = new DossierKeeper(world, dossier, this::testimony);
   }
 
   void start() {
+    keeper.start();
     Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
   }
 
@@ -76,11 +84,14 @@ final class Hosting implements AutoCloseable {
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
         Layout layout = Fiber.await(world.ledger().layout(epoch, LAYOUT_WAIT_MILLIS));
-        if (layout.epoch() >= epoch) {
+        // An older layout than the noted one is of a member that lags, or of a lost ledger.
+        if (layout.epoch() >= layouts.newest().epoch()) {
           host(layout);
           if (!unwanted(layout).isEmpty()) {
-            // That layout may be old, and deleting cannot be undone.
-            evict(Fiber.await(world.ledger().snapshot()).layout());
+            // That layout may be old, and a folder may hold the only proof of a commit. But a
+            // disk that is too full to note that needs the room.
+            Fiber.await(keeper.renew().exceptionally(_ -> false));
+            evict(Fiber.await(world.ledger().snapshot()));
           }
         }
       } catch (HindsightException unreachable) {
@@ -113,6 +124,7 @@ final class Hosting implements AutoCloseable {
     shards = next;
 
     epoch = layout.epoch();
+    keeper.renew();
   }
 
   private boolean hasHeirHere(Layout layout, Shard shard) {
@@ -158,7 +170,13 @@ final class Hosting implements AutoCloseable {
     return hosted != null && hosted.status().isServing();
   }
 
-  private synchronized void evict(Layout layout) throws IOException {
+  /** Nothing is deleted on the word of another history. */
+  private synchronized void evict(Catalog catalog) throws IOException {
+    Layout layout = catalog.layout();
+    if (layout.epoch() < layouts.newest().epoch()
+        || !Eras.of(catalog).includes(dossier.furthest(), catalog.version())) {
+      return;
+    }
     host(layout);
     for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(layout)) {
       if (holdsLostCommits(shard.id())) {
@@ -186,15 +204,27 @@ final class Hosting implements AutoCloseable {
   }
 
   /** It does not block. */
-  Witnesses.Testimony testimony() {
+  Testimony testimony() {
     Map<Integer, Long> applied = new HashMap<>();
+    Set<Integer> filling = new HashSet<>();
     for (int shard = 0; shard < shards.length; shard++) {
       HostedShard hosted = get(shard);
       if (hosted != null && hosted.applied() >= 0) {
         applied.put(shard, hosted.applied());
+        if (hosted.isFilling()) {
+          filling.add(shard);
+        }
       }
     }
-    return new Witnesses.Testimony(layouts.newest().epoch(), applied);
+    return new Testimony(layouts.newest().epoch(), dossier.furthest(), applied, filling);
+  }
+
+  CompletableFuture<Testimony> testify(long leastFact) {
+    return keeper.reach(leastFact).thenApply(_ -> testimony());
+  }
+
+  DossierFiles dossier() {
+    return dossier;
   }
 
   /** Describes every shard's folder, hosted or not. It blocks. */
@@ -209,7 +239,12 @@ final class Hosting implements AutoCloseable {
         found.add(inventory(Integer.parseInt(name.substring(PREFIX.length())), survey));
       }
     }
-    return new LedgerRebuild.Answer(layouts.newest(), found);
+    return new LedgerRebuild.Answer(
+        layouts.newest(),
+        dossier.furthest().version(),
+        dossier.homesThrough().equals(Mark.NONE) ? -1 : dossier.noted().version(),
+        dossier.provenAt(),
+        found);
   }
 
   private Inventory inventory(int shard, ReplicaRequest.Survey survey) throws IOException {
@@ -226,6 +261,7 @@ final class Hosting implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed.complete(true);
+    keeper.close();
     all().map(HostedShard::stop).toList().forEach(CompletableFuture::join);
   }
 }

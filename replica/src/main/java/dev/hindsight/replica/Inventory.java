@@ -127,12 +127,16 @@ record Inventory(
 
   /** A commit's batches for the shards that have not reached it. */
   static List<Stray> straysOf(Commit commit, Map<Integer, Long> reached) {
-    List<ShardBatch> siblings = ShardBatch.decode(commit.batch().siblings());
-    long version = commit.link().version();
+    return straysOf(commit.link(), commit.batch().siblings(), reached);
+  }
+
+  static List<Stray> straysOf(Link link, byte[] batches, Map<Integer, Long> reached) {
+    List<ShardBatch> siblings = ShardBatch.decode(batches);
+    long version = link.version();
     return siblings.stream()
         .filter(sibling -> reached.getOrDefault(sibling.shard(), version) < version)
         .filter(sibling -> !sibling.batch().hasFiles())
-        .map(sibling -> new Stray(sibling.shard(), commit.link().id(), sibling.batch()))
+        .map(sibling -> new Stray(sibling.shard(), link.id(), sibling.batch()))
         .toList();
   }
 

@@ -1,19 +1,27 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -24,25 +32,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a ledger whose majority has lost its data, from the survivors and the replicas. */
 public final class LedgerRebuild {
   private static final long SURVEY_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
-  /** A node's answer. It need not know a layout, since the ledger is down. */
-  record Answer(Layout layout, List<Inventory> shards) {
+  /**
+   * A node's answer. It need not know a layout, since the ledger is down.
+   *
+   * @param furthest the version of the furthest mark that it has noted
+   * @param notedAt the version of its dossier, or -1 if it has none
+   * @param provenAt that of the dossier's proofs
+   */
+  record Answer(Layout layout, long furthest, long notedAt, long provenAt, List<Inventory> shards) {
     byte[] encode() {
       Encoder out = new Encoder();
       layout.encode(out);
-      return out.list(shards, (_, shard) -> shard.encode(out)).toBytes();
+      return out.number(furthest)
+          .signed(notedAt)
+          .number(provenAt)
+          .list(shards, (_, shard) -> shard.encode(out))
+          .toBytes();
     }
 
     static Answer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
-      return new Answer(Layout.decode(in), in.list(Inventory::decode));
+      return new Answer(
+          Layout.decode(in), in.number(), in.signed(), in.number(), in.list(Inventory::decode));
     }
   }
 
@@ -55,7 +79,15 @@ public final class LedgerRebuild {
     }
   }
 
-  private LedgerRebuild() {}
+  private final Network network;
+  private final Absent absent;
+  private Layout layout;
+
+  private LedgerRebuild(Network network, Absent absent, Layout layout) {
+    this.network = network;
+    this.absent = absent;
+    this.layout = layout;
+  }
 
   /**
    * Blocks until the ledger works again, with every write that was acknowledged: a majority of each
@@ -63,8 +95,8 @@ public final class LedgerRebuild {
    *
    * @param configured the layout that the cluster began with; a newer one that a replica knows wins
    * @param settings if there are any, they take the place of all that survive
-   * @return how many writes are staged that no replica has applied. None was acknowledged, and they
-   *     are dropped unless a surviving log has them
+   * @return how many writes are staged of whose commit no replica knows. None was acknowledged, and
+   *     they are dropped unless a surviving log has them
    */
   public static long run(
       Network network,
@@ -72,110 +104,170 @@ public final class LedgerRebuild {
       Layout configured,
       Absent absent,
       List<Change.Setting> settings) {
-    LedgerAdmin admin = new LedgerAdmin(network, members);
+    return new LedgerRebuild(network, absent, configured)
+        .run(new LedgerAdmin(network, members), settings);
+  }
 
-    ReplicaRequest.Survey brief = new ReplicaRequest.Survey(false, false, List.of());
-    Layout layout = configured;
-    List<Answer> answers;
+  private long run(LedgerAdmin admin, List<Change.Setting> settings) {
+    Map<String, Answer> answers;
+    Dossier dossier;
     Layout asked;
     do {
       asked = layout;
-      answers = survey(network, asked, absent, brief);
-      for (Answer answer : answers) {
-        layout = answer.layout().epoch() > layout.epoch() ? answer.layout() : layout;
-      }
+      answers = survey(new ReplicaRequest.Survey(false, false, List.of()));
+      dossier = newest(answers, Answer::notedAt);
+      layout =
+          Stream.concat(
+                  Stream.of(layout, dossier.layout()),
+                  answers.values().stream().map(Answer::layout))
+              .reduce(layout, (best, other) -> other.epoch() > best.epoch() ? other : best);
     } while (layout != asked);
     admin.requireStopped(reports(answers).toList());
-    List<Stray> strays = strays(network, layout, absent);
-    List<WriteId> staged =
-        reports(
-                survey(
-                    network,
-                    layout,
-                    absent,
-                    new ReplicaRequest.Survey(true, false, List.of(), Map.of(), strays)))
+    Dossier.Proofs proofs =
+        requireNonNullElse(newest(answers, Answer::provenAt).proofs(), Dossier.Proofs.NONE);
+    Mark mark =
+        admin.markAfter(
+            LongStream.concat(
+                    answers.values().stream()
+                        .flatMapToLong(
+                            answer ->
+                                LongStream.of(
+                                    answer.furthest(), answer.provenAt(), answer.layout().epoch())),
+                    reports(answers).mapToLong(ReplicaReport::applied))
+                .max()
+                .orElse(0));
+    // A full disk must not stop a rebuild, and the new ledger has its mark noted again.
+    answers.keySet().stream()
+        .map(node -> call(node, new ReplicaRequest.Note(mark)))
+        .toList()
+        .forEach(noted -> Fiber.await(noted.handle((_, _) -> true)));
+
+    Set<WriteId> staged =
+        reports(survey(new ReplicaRequest.Survey(true, false, List.of(), Map.of(), strays(proofs))))
             .flatMap(report -> report.staged().stream())
-            .distinct()
-            .toList();
+            .collect(Collectors.toSet());
+    List<Link> proven = proofs.links().stream().filter(link -> staged.contains(link.id())).toList();
     List<WriteId> committed =
-        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, staged)))
-            .flatMap(report -> report.recent().stream())
-            .map(ShardCommits.Link::id)
+        Stream.concat(
+                proven.stream(),
+                reports(survey(new ReplicaRequest.Survey(true, false, List.copyOf(staged))))
+                    .flatMap(report -> report.recent().stream()))
+            .map(Link::id)
             .distinct()
             .toList();
     List<Inventory> shards =
-        survey(network, layout, absent, new ReplicaRequest.Survey(true, true, committed)).stream()
-            .flatMap(answer -> answer.shards().stream())
-            .toList();
+        inventories(survey(new ReplicaRequest.Survey(true, true, committed))).toList();
     admin.rebuild(
         layout,
-        shards.stream().map(Inventory::report).toList(),
-        contents(layout, shards),
-        settings,
-        absent.stores());
+        shards.stream().map(shard -> shard.report().knowing(proven)).toList(),
+        contents(layout, shards, dossier.homes()),
+        settings.isEmpty()
+            ? settings
+            : Stream.concat(dossier.lasting().stream(), settings.stream()).toList(),
+        new Command.Renewal(mark, dossier.drops(), List.copyOf(absent.stores())));
     return (long) staged.size() - committed.size();
+  }
+
+  private Dossier newest(Map<String, Answer> answers, ToLongFunction<Answer> version) {
+    return answers.entrySet().stream()
+        .max(Map.Entry.comparingByValue(Comparator.comparingLong(version)))
+        .map(
+            best ->
+                Dossier.decode(
+                    new Decoder(
+                        Fiber.await(call(best.getKey(), new ReplicaRequest.ReadDossier())))))
+        .orElse(Dossier.EMPTY);
   }
 
   /**
    * Finds what a write that was not staged lacks to be whole. Once its shards have staged that, it
    * is restored like any other.
    */
-  private static List<Stray> strays(Network network, Layout layout, Absent absent) {
+  private List<Stray> strays(Dossier.Proofs proofs) {
     Map<Integer, Long> reached =
-        reports(survey(network, layout, absent, new ReplicaRequest.Survey(true, false, List.of())))
-            .collect(
-                Collectors.toMap(
-                    LedgerAdmin.ReplicaReport::shard,
-                    LedgerAdmin.ReplicaReport::applied,
-                    Math::max));
+        reports(survey(new ReplicaRequest.Survey(true, false, List.of())))
+            .collect(Collectors.toMap(ReplicaReport::shard, ReplicaReport::applied, Math::max));
     Set<Map.Entry<Integer, WriteId>> seen = new HashSet<>();
-    return survey(
-            network,
-            layout,
-            absent,
-            new ReplicaRequest.Survey(true, false, List.of(), reached, List.of()))
-        .stream()
-        .flatMap(answer -> answer.shards().stream())
-        .flatMap(shard -> shard.strays().stream())
+    return Stream.concat(
+            inventories(
+                    survey(new ReplicaRequest.Survey(true, false, List.of(), reached, List.of())))
+                .flatMap(shard -> shard.strays().stream()),
+            proofs.links().stream()
+                .flatMap(
+                    link ->
+                        Inventory.straysOf(
+                            link, proofs.carried().getOrDefault(link.id(), new byte[0]), reached)
+                            .stream()))
         .filter(stray -> seen.add(Map.entry(stray.shard(), stray.id())))
         .toList();
   }
 
-  private static List<Answer> survey(
-      Network network, Layout layout, Absent absent, ReplicaRequest.Survey survey) {
-    for (Shard shard : layout.shards()) {
-      if (!shard.retired()
-          && !absent.covers(layout, shard)
-          && shard.voters().stream().filter(node -> !absent.nodes().contains(node)).count()
-              < shard.majority()) {
-        throw new HindsightException(
-            ErrorCode.STORE_UNREACHABLE,
-            "a rebuild needs a majority of shard %d of store %s"
-                .formatted(shard.id(), layout.store(shard.store()).name()));
+  /** By node. One that holds only shards which have been split may have left the cluster. */
+  private Map<String, Answer> survey(ReplicaRequest.Survey survey) {
+    Set<String> needed = new HashSet<>();
+    Map<String, CompletableFuture<byte[]>> replies = new TreeMap<>();
+    List<Shard> shards =
+        layout.shards().stream().filter(shard -> !absent.covers(layout, shard)).toList();
+    for (Shard shard : shards) {
+      if (!shard.retired()) {
+        requireMajority(shard);
+        needed.addAll(shard.nodes());
       }
     }
-    byte[] request = survey.encode(0);
-    return layout.shards().stream()
-        .filter(shard -> !absent.covers(layout, shard))
+    shards.stream()
         .flatMap(shard -> shard.nodes().stream())
-        .distinct()
         .filter(node -> !absent.nodes().contains(node))
-        .map(node -> network.call(node, Service.REPLICA, request, SURVEY_MILLIS))
-        .toList()
-        .stream()
-        .map(reply -> Answer.decode(Fiber.await(reply)))
-        .toList();
+        .forEach(node -> replies.computeIfAbsent(node, _ -> call(node, survey)));
+    Map<String, Answer> answers = new TreeMap<>();
+    replies.forEach(
+        (node, reply) -> {
+          try {
+            answers.put(node, Answer.decode(Fiber.await(reply)));
+          } catch (HindsightException failure) {
+            if (needed.contains(node) || failure.code() != ErrorCode.NODE_UNREACHABLE) {
+              throw failure;
+            }
+          }
+        });
+    return answers;
   }
 
-  private static Stream<LedgerAdmin.ReplicaReport> reports(List<Answer> answers) {
-    return answers.stream().flatMap(answer -> answer.shards().stream()).map(Inventory::report);
+  private void requireMajority(Shard shard) {
+    if (shard.voters().stream().filter(node -> !absent.nodes().contains(node)).count()
+        < shard.majority()) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "a rebuild needs a majority of shard %d of store %s"
+              .formatted(shard.id(), layout.store(shard.store()).name()));
+    }
   }
 
-  private static CommitRecordBuilder contents(Layout layout, List<Inventory> shards) {
+  private CompletableFuture<byte[]> call(String node, ReplicaRequest request) {
+    return network.call(node, Service.REPLICA, request.encode(0), SURVEY_MILLIS);
+  }
+
+  private static Stream<Inventory> inventories(Map<String, Answer> answers) {
+    return answers.values().stream().flatMap(answer -> answer.shards().stream());
+  }
+
+  private static Stream<ReplicaReport> reports(Map<String, Answer> answers) {
+    return inventories(answers).map(Inventory::report);
+  }
+
+  /** {@code noted} has the homes and claims that a dossier gives, if there is one. */
+  private static CommitRecordBuilder contents(
+      Layout layout, List<Inventory> shards, @Nullable GraphHomes noted) {
     CommitRecordBuilder contents = CommitRecord.builder();
     Set<Integer> counted = new HashSet<>();
     Set<Integer> stores = new HashSet<>();
-    FoundGraphs graphs = new FoundGraphs();
+    FoundGraphs graphs = noted == null ? new FoundGraphs() : new FoundGraphs(noted);
+    if (noted != null) {
+      for (Store store : layout.stores()) {
+        stores.add(store.id());
+        // A surviving log may have claims that were given up since.
+        contents.empty(store.id());
+      }
+    }
     for (Inventory shard :
         shards.stream()
             .sorted(Comparator.comparingLong(copy -> -copy.report().applied()))

@@ -229,6 +229,15 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> syncCaughtUp() {
+    return isFilling() ? sync().thenCompose(_ -> Blocking.run(threads, data::endFilling)) : sync();
+  }
+
+  boolean isFilling() {
+    return data.isFilling();
+  }
+
+  @Override
   public CompletableFuture<Void> nextSync() {
     return log.nextSync();
   }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -55,6 +56,10 @@ final class Replica {
   private final PriorityQueue<Reader> readers =
       new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
+
+  /** A commit that is known to be synced. Readers ask after it again, and need no further sync. */
+  private final AtomicLong durable = new AtomicLong();
+
   private final long nonce;
   private final long appliedAtStart;
   private long incarnation;
@@ -150,7 +155,7 @@ final class Replica {
       // Once this replica serves, another may fail: what it fetched must outlive a power cut by
       // then.
       syncing = true;
-      serial.when(disk.sync(), _ -> serve(), _ -> syncing = false);
+      serial.when(disk.syncCaughtUp(), _ -> serve(), _ -> syncing = false);
     }
     if (state == State.SERVING) {
       readable = backlog.applied();
@@ -237,7 +242,12 @@ final class Replica {
           if (state != State.SERVING || commit < floor) {
             throw notReady();
           }
+          if (commit <= durable.get()) {
+            return CompletableFuture.completedFuture(null);
+          }
+          long applied = backlog.applied();
           CompletableFuture<Void> synced = disk.nextSync();
+          synced.thenRun(() -> durable.accumulateAndGet(applied, Math::max));
           syncs.forCommit(patient);
           return synced;
         });

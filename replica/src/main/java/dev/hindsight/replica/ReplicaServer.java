@@ -6,6 +6,8 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Mark;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
@@ -16,11 +18,13 @@ import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private static final long TESTIMONY_MILLIS = 1_500;
+  private static final long NOTING_MILLIS = 2_500;
   private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
@@ -47,10 +51,28 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   /** How a ledger member reaches the replica nodes. */
   public static Witnesses witnesses(Network network) {
-    return node ->
-        network
-            .call(node, Service.REPLICA, new ReplicaRequest.Testify().encode(0), TESTIMONY_MILLIS)
-            .thenApply(Witnesses.Testimony::decode);
+    return witnesses(network, List.of());
+  }
+
+  /** The same in a cluster whose configuration names these replica nodes. */
+  public static Witnesses witnesses(Network network, List<String> configured) {
+    return new Witnesses() {
+      @Override
+      public CompletableFuture<Testimony> ask(String node, long leastFact) {
+        return network
+            .call(
+                node,
+                Service.REPLICA,
+                new ReplicaRequest.Testify(leastFact).encode(0),
+                leastFact == 0 ? TESTIMONY_MILLIS : NOTING_MILLIS)
+            .thenApply(reply -> Testimony.decode(new Decoder(reply)));
+      }
+
+      @Override
+      public List<String> configured() {
+        return configured;
+      }
+    };
   }
 
   /** Whether the node knows its shards, and all of them acknowledge writes and answer queries. */
@@ -104,15 +126,21 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
     Decoder in = new Decoder(message);
     int shard = in.natural();
     ReplicaRequest request = ReplicaRequest.decode(in);
-    if (request instanceof ReplicaRequest.Survey survey) {
-      return Blocking.call(
-          Thread.ofPlatform().daemon().name("survey")::start,
-          () -> hosting.survey(survey).encode());
-    }
-    if (request instanceof ReplicaRequest.Testify) {
-      return CompletableFuture.completedFuture(hosting.testimony().encode());
-    }
-    HostedShard.Life life = lifeOf(shard);
+    Executor aside = task -> Thread.ofPlatform().daemon().name("survey").start(task);
+    return switch (request) {
+      case ReplicaRequest.Survey survey ->
+          Blocking.call(aside, () -> hosting.survey(survey).encode());
+      case ReplicaRequest.Testify(long leastFact) ->
+          hosting.testify(leastFact).thenApply(said -> said.encode(new Encoder()).toBytes());
+      case ReplicaRequest.Note(Mark mark) ->
+          Blocking.run(aside, () -> hosting.dossier().note(mark)).thenApply(_ -> NOTHING);
+      case ReplicaRequest.ReadDossier _ ->
+          Blocking.call(aside, () -> hosting.dossier().whole().encode(new Encoder()).toBytes());
+      default -> handle(lifeOf(shard), request);
+    };
+  }
+
+  private static CompletableFuture<byte[]> handle(HostedShard.Life life, ReplicaRequest request) {
     LocalShard disk = life.disk();
     return switch (request) {
       case ReplicaRequest.Upload upload -> disk.receive(upload).thenApply(_ -> NOTHING);

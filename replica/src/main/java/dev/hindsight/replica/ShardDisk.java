@@ -31,6 +31,11 @@ interface ShardDisk {
   /** Completes once all that was staged and applied before the call is durable. */
   CompletableFuture<Void> sync();
 
+  /**
+   * The same for a replica that has caught up, whose folder from then on vouches for the ledger.
+   */
+  CompletableFuture<Void> syncCaughtUp();
+
   /** Completes with the next {@link #sync}, and does not ask for one. */
   CompletableFuture<Void> nextSync();
 

@@ -2,6 +2,8 @@ package dev.hindsight.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
@@ -35,5 +37,17 @@ class FoundGraphsTest {
     assertEquals(
         List.of(1, 1, 0, 0),
         Stream.of(1, 2, 3, 19_999).map(FoundGraphsTest::graph).map(all.homes()::home).toList());
+  }
+
+  @Test
+  void prefixesThatAShardWorkedOutGiveWayToTheNotedOnes() {
+    GraphHomes.Claim docs = new GraphHomes.Claim(GraphPrefix.parse("http://example.org/doc/"), 1);
+    Encoder guessed = new Encoder();
+    GraphHomes.EMPTY
+        .claiming(List.of(new GraphHomes.Claim(GraphPrefix.parse("http://example.org/"), 0)))
+        .encode(guessed);
+    FoundGraphs all = new FoundGraphs(GraphHomes.EMPTY.claiming(List.of(docs)));
+    all.addAll(FoundGraphs.decode(new Decoder(guessed.toBytes())), 2);
+    assertEquals(List.of(docs), all.homes().claims());
   }
 }

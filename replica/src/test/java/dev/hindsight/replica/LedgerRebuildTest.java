@@ -6,6 +6,7 @@ import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
@@ -16,9 +17,11 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
@@ -35,12 +38,15 @@ import dev.hindsight.writer.Writer;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +61,9 @@ class LedgerRebuildTest {
 
   private final LocalNetworks networks = new LocalNetworks();
   private final NettyNetwork gateway = networks.start("gateway");
+
+  /** Without, only the logs say what has committed, whenever the nodes renew their dossiers. */
+  private boolean keepsProofs;
 
   /** Store right is added after the first layout, so only the replicas know of it later. */
   @Test
@@ -154,6 +163,97 @@ class LedgerRebuildTest {
     }
   }
 
+  /** The node that takes over gets the data, and no log. */
+  @Test
+  void theProofOfAHalfAppliedWriteOutlivesTheFolderThatHeldIt() throws IOException {
+    keepsProofs = true;
+    Layout moved;
+    try (networks) {
+      try (LedgerServer _ = ledger("lost");
+          ReplicaServer a = replica("a");
+          ReplicaServer b = replica("b", true);
+          ReplicaServer c = replica("c");
+          Writer writer = writer(losingCommitNews())) {
+        await(a::ready);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        ledger.amend(new LayoutChange.AddStore("right", List.of(List.of("b")))).join();
+        await(() -> !b.status().isEmpty() && b.ready());
+        writer.write(
+            insert(
+                    Stream.concat(
+                            quads(LocalCluster.LEFT, 0, 3).stream(), quads(GRAPH, 0, 3).stream())
+                        .toList())
+                .withNewGraphStore("right"));
+        await(() -> a.status().getFirst().appliedVersion() > 0);
+        for (LayoutChange step :
+            List.of(
+                new LayoutChange.SplitShard(0),
+                new LayoutChange.AddFollower(2, "c"),
+                new LayoutChange.AddVoter(2, "c"),
+                new LayoutChange.DropNode(2, "a"),
+                new LayoutChange.AddFollower(3, "c"),
+                new LayoutChange.AddVoter(3, "c"),
+                new LayoutChange.DropNode(3, "a"))) {
+          await(() -> ledger.amend(step).handle((_, failure) -> failure == null).join());
+        }
+        await(() -> c.status().size() == 2 && c.ready());
+        moved = ledger.snapshot().join().layout();
+        assertEquals(0, b.status().getFirst().appliedVersion());
+      }
+      Folders.delete(folder.resolve("a"));
+      try (LedgerServer _ = ledger("empty");
+          ReplicaServer _ = replica("a");
+          ReplicaServer b = replica("b");
+          ReplicaServer c = replica("c")) {
+        await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
+        LedgerRebuild.run(gateway, MEMBERS, moved, LedgerRebuild.Absent.NONE, List.of());
+        Catalog catalog = RemoteLedger.connect(gateway, MEMBERS).snapshot().join();
+        await(() -> c.status().size() == 2 && c.ready() && !b.status().isEmpty() && b.ready());
+        assertEquals(3, count(c, 2, catalog) + count(c, 3, catalog));
+        assertEquals(3, count(b, 1, catalog));
+      }
+    }
+  }
+
+  /** Nothing but the node that holds the data now knows that this ledger is not a new one. */
+  @Test
+  void aNodeOutsideTheFirstLayoutStopsAnEmptyLedgerAndKeepsItsData() throws IOException {
+    try (networks) {
+      try (LedgerServer _ = ledger("lost");
+          ReplicaServer a = replica("a");
+          ReplicaServer c = replica("c");
+          Writer writer = writer(gateway)) {
+        await(a::ready);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        for (LayoutChange step :
+            List.of(
+                new LayoutChange.AddFollower(0, "c"),
+                new LayoutChange.AddVoter(0, "c"),
+                new LayoutChange.DropNode(0, "a"))) {
+          await(() -> ledger.amend(step).handle((_, failure) -> failure == null).join());
+        }
+        await(() -> !c.status().isEmpty() && c.ready());
+        writer.write(insert(quads(LocalCluster.LEFT, 0, 3))).join();
+      }
+      Folders.delete(folder.resolve("a"));
+      try (LedgerServer empty = ledger("empty");
+          ReplicaServer a = replica("a")) {
+        await(a::ready);
+        try (Writer writer = writer(gateway)) {
+          IntStream.range(0, 9)
+              .forEach(i -> writer.write(insert(quads(LocalCluster.LEFT, 10 + i, 11 + i))).join());
+        }
+        try (ReplicaServer _ = replica("c")) {
+          await(
+              () ->
+                  empty.state().contains("a rebuild")
+                      || Files.notExists(folder.resolve("c/shard-0")));
+          assertTrue(Files.exists(folder.resolve("c/shard-0")));
+        }
+      }
+    }
+  }
+
   private static long count(ReplicaServer replica, int shard, Catalog catalog) {
     try (ShardView view =
         replica.open(shard, catalog.version(), catalog.lastCommit(shard)).join()) {
@@ -175,7 +275,11 @@ class LedgerRebuildTest {
         (_, method, arguments) ->
             deaf && method.getName().equals("commits")
                 ? new CompletableFuture<>()
-                : method.invoke(ledger, arguments);
+                : method.getName().equals("dossier") && !keepsProofs
+                    ? ledger
+                        .dossier((Dossier.Request) arguments[0])
+                        .thenApply(all -> all.with(all.allHomes(), all.moreHomes(), null))
+                    : method.invoke(ledger, arguments);
     return ReplicaServer.start(
         folder.resolve(name),
         network,

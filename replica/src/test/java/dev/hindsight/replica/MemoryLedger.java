@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -88,6 +89,11 @@ final class MemoryLedger implements LedgerClient {
     return layout.epoch() > knownEpoch
         ? CompletableFuture.completedFuture(layout)
         : nextLayout.copy().completeOnTimeout(layout, waitMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Dossier> dossier(Dossier.Request request) {
+    return CompletableFuture.completedFuture(state.dossier(request).get());
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,7 +186,10 @@ class RecoveryTest {
     write(LEFT, 10);
 
     assertWhole("d");
-    await(() -> List.of(cluster.folderOf("a").toFile().list()).equals(List.of("layout")));
+    await(
+        () ->
+            Stream.of(cluster.folderOf("a").toFile().list())
+                .noneMatch(name -> name.startsWith("shard-")));
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -433,6 +434,11 @@ final class SimulatedCluster {
     @Override
     public CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
       return lookUp(() -> ledger.layout(-1, 0));
+    }
+
+    @Override
+    public CompletableFuture<Dossier> dossier(Dossier.Request request) {
+      return lookUp(() -> ledger.dossier(request));
     }
 
     @Override

@@ -80,6 +80,11 @@ final class SimulatedDisk implements ShardDisk {
   }
 
   @Override
+  public CompletableFuture<Void> syncCaughtUp() {
+    return sync();
+  }
+
+  @Override
   public CompletableFuture<Void> nextSync() {
     return nextSync;
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ public final class Committer {
   private final WritesInFlight admission = new WritesInFlight();
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile long refreshedMillis;
+  private volatile ObjLongConsumer<int[]> onConfirmed = (_, _) -> {};
 
   /** The origin must be random. */
   public Committer(
@@ -76,6 +78,11 @@ public final class Committer {
     this.origin = origin;
     patience = new WritePacing(ledger.isRelayed(), timers.nowMillis());
     refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;
+  }
+
+  /** It is told the shards and the version of each write before that is acknowledged. */
+  void onConfirmed(ObjLongConsumer<int[]> listener) {
+    onConfirmed = listener;
   }
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
@@ -416,6 +423,7 @@ public final class Committer {
             default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
           }
         }
+        case Outcome.Unwitnessed unsafe -> unknown(unsafe.message());
         default -> unknown("the ledger answered " + outcome);
       }
     }
@@ -456,6 +464,7 @@ public final class Committer {
           confirmed.thenApply(
               version -> {
                 answering.confirmed(shards, timers.nowMillis());
+                onConfirmed.accept(shards, version);
                 return version;
               }));
     }

@@ -26,6 +26,7 @@ public final class Writer implements AutoCloseable {
   private final Committer committer;
   private final LoadWorkshop workshop;
   private final PrefixClaims claims;
+  private final Confirmations confirmations;
 
   /**
    * @param scratch a folder for the writer alone, for the files of running loads. What an earlier
@@ -40,6 +41,8 @@ public final class Writer implements AutoCloseable {
     this.ledger = ledger;
     committer =
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
+    confirmations = new Confirmations(network, ledger, Timers.SYSTEM);
+    committer.onConfirmed(confirmations::confirmed);
     workshop = new LoadWorkshop(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
   }
@@ -127,9 +130,15 @@ public final class Writer implements AutoCloseable {
             });
   }
 
+  /** For the readers of this process. */
+  public Confirmations confirmations() {
+    return confirmations;
+  }
+
   /** Aborts the loads that are running. */
   @Override
   public void close() {
+    confirmations.close();
     workshop.close();
   }
 }

@@ -4,17 +4,21 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.cli.client.TextTable;
 import dev.hindsight.cli.local.AdminClient;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,12 +26,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands for a ledger that will not start. */
 final class LedgerCommands {
+  private static final long GATEWAY_MILLIS = 10_000;
+
   private LedgerCommands() {}
 
   /** Gives members that have only just started the time to read their logs, so that they count. */
@@ -80,6 +89,31 @@ final class LedgerCommands {
     }
   }
 
+  /** A gateway's root token may have been replaced, and then differs from the operator's. */
+  private static Set<String> rootHashes(Changer changer) throws IOException {
+    Set<String> hashes = new TreeSet<>();
+    hashes.add(GatewaySettings.hashToken(new Secrets(changer.cluster().folder()).rootToken()));
+    Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
+    for (String gateway : changer.cluster().config().namesWith(Role.GATEWAY)) {
+      asked.put(
+          gateway,
+          changer
+              .operator()
+              .network()
+              .call(gateway, Service.NODE, NodeControl.Request.ROOT_HASH.encode(), GATEWAY_MILLIS));
+    }
+    asked.forEach(
+        (gateway, reply) -> {
+          try {
+            hashes.add(new Decoder(Fiber.await(reply)).string());
+          } catch (HindsightException _) {
+            System.err.println(
+                gateway + " does not answer. A root token that only it has is not ended.");
+          }
+        });
+    return hashes;
+  }
+
   private static Set<String> known(List<String> stores, Changer changer) throws IOException {
     Layout layout = changer.operator().lastKnownLayout(Map.of());
     for (String store : stores) {
@@ -94,7 +128,7 @@ final class LedgerCommands {
       name = "ledger-waive",
       description = {
         "Have a ledger that has started again go on without hearing from stores that are gone.",
-        "Should the ledger have been rolled back, answers may then lack those stores' last writes."
+        "Requests that may need them fail, until they are back and confirm the ledger, or are dropped."
       })
   static final class Waive extends ChangeCommand {
     @Parameters(arity = "1..*", paramLabel = "STORE", description = "The stores not to wait for.")
@@ -126,7 +160,7 @@ final class LedgerCommands {
         names = "--waive",
         split = ",",
         paramLabel = "STORE",
-        description = "Stores that are lost for good.")
+        description = "Stores that are gone, as for ledger-waive.")
     List<String> waived = List.of();
 
     @Override
@@ -138,8 +172,7 @@ final class LedgerCommands {
       List<Change.Setting> settings = new ArrayList<>();
       settings.add(config.settings().policy().asSetting());
       if (config.tls()) {
-        settings.addAll(
-            Tokens.startingOver(new Secrets(changer.cluster().folder()).rootToken(), token));
+        settings.addAll(Tokens.startingOver(rootHashes(changer), token));
       }
       awaitMembers(changer);
       long inDoubt =

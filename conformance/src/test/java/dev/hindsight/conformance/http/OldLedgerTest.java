@@ -91,7 +91,7 @@ class OldLedgerTest {
       new LedgerAdmin(cluster.networks.start("operator"), List.of("hub")).override(Set.of("b"));
       Client client = cluster.unreadyGateway(null, List.of(), List.of());
       SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
-      assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:p> ?o }"));
+      assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import java.time.Instant;
@@ -38,7 +39,7 @@ public final class Tokens {
    */
   private static final String ENDED_PREFIX = "token-ended/v1/";
 
-  private static final String REVOKED_ROOT_PREFIX = "revoked-root/v1/";
+  private static final String REVOKED_ROOT_PREFIX = Dossier.LASTING_PREFIX + "v1/";
 
   /** Below half the ledger's limit on settings, so that there is room to revoke every token. */
   private static final int MAX_TOKENS = 16_000;
@@ -242,11 +243,12 @@ public final class Tokens {
    * Settings under which only one new token works, named {@code admin}. A ledger that has lost
    * commits starts with these, since any of the earlier tokens may have been revoked.
    */
-  public static List<Change.Setting> startingOver(String rootSecret, String newSecret) {
+  public static List<Change.Setting> startingOver(Set<String> rootHashes, String newSecret) {
     Grant heir = new Grant("admin", List.of(), List.of(), Grant.ROOT.admin());
-    return List.of(
-        revokingRoot(TokenSecrets.hash(rootSecret)),
-        storing(TokenSecrets.hash(newSecret), new Token(heir, null, null, null)));
+    return Stream.concat(
+            rootHashes.stream().map(Tokens::revokingRoot),
+            Stream.of(storing(TokenSecrets.hash(newSecret), new Token(heir, null, null, null))))
+        .toList();
   }
 
   private static Change.Setting storing(String hash, Token token) {

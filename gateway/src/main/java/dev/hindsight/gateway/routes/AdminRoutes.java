@@ -2,7 +2,6 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
@@ -11,14 +10,11 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.writer.Write;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Shapes and their plans, running queries, predicates and tokens.
@@ -28,8 +24,6 @@ import java.util.concurrent.TimeUnit;
 record AdminRoutes(Learner learner, Runnable tellGateways) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
-  private static final Term TRACE = Term.iri("urn:hindsight:revocation");
-  private static final long TRACE_MILLIS = 1500;
 
   /** History holds every user's queries, so it is for administrators of the whole cluster. */
   void shapes(Call call) {
@@ -108,26 +102,6 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
         .toList();
   }
 
-  /**
-   * Replicas keep no tokens, so a ledger that was put back to before a revocation would pass for
-   * sound. After this write, which changes nothing, they know more than it does. A revocation must
-   * work while stores are down, so it holds even if the write fails.
-   */
-  private static void leaveTraceInReplicas(Call call) {
-    Quad absent =
-        new Quad(
-            Term.iri("urn:uuid:" + UUID.randomUUID()),
-            TRACE,
-            TRACE,
-            call.catalog().layout().store(0).graph());
-    Fiber.await(
-        call.backend()
-            .writer()
-            .write(Write.of(List.of(), List.of(absent), List.of()))
-            .exceptionally(_ -> 0L)
-            .completeOnTimeout(0L, TRACE_MILLIS, TimeUnit.MILLISECONDS));
-  }
-
   void tokens(Call call) {
     Exchange exchange = call.exchange();
     Tokens tokens = call.backend().callers().tokens();
@@ -136,14 +110,17 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     List<String> path = Route.segments(exchange, 1);
     if (!path.isEmpty()) {
       exchange.allow("DELETE");
-      tokens.revoke(
-          call.caller(),
-          rights,
-          call.catalog(),
-          path.getFirst(),
-          call.parameters().flag("keep-made"));
-      tellGateways.run();
-      leaveTraceInReplicas(call);
+      try {
+        tokens.revoke(
+            call.caller(),
+            rights,
+            call.catalog(),
+            path.getFirst(),
+            call.parameters().flag("keep-made"));
+      } finally {
+        // It may be in force even if it is not acknowledged.
+        tellGateways.run();
+      }
       exchange.response().json(200, Map.of("revoked", path.getFirst()));
       return;
     }

@@ -6,7 +6,10 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.News;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,24 @@ public final class CatalogCopy {
     return current == null ? -1 : current.version();
   }
 
+  /** How far it has got, and in which history. */
+  Mark mark() {
+    Catalog current = catalog;
+    return current == null ? Mark.NONE : new Mark(Eras.of(current).current(), current.version());
+  }
+
+  /** Reads the start of a reply, and says whether the rest may be followed. */
+  boolean accepts(Decoder reply) {
+    Introduction sender = Introduction.read(reply);
+    Catalog current = catalog;
+    return current == null || sender.agreesWith(current);
+  }
+
+  /** The same version may come under another name, since a first era takes none. */
+  boolean wants(long version) {
+    return version >= version();
+  }
+
   public News after(long version) {
     return feed.after(version);
   }
@@ -46,7 +67,8 @@ public final class CatalogCopy {
   }
 
   synchronized void jumpTo(Catalog whole) {
-    if (whole.version() > version()) {
+    if (whole.version() > version()
+        || (whole.version() == version() && Eras.of(whole).current() != mark().era())) {
       feed.skipTo(whole.version());
       listeners.forEach(listener -> tell(listener, null, whole));
       catalog = whole;

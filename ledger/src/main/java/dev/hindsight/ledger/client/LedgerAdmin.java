@@ -1,7 +1,6 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
@@ -9,6 +8,8 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An operator's commands to the members themselves, for when the ledger will not start. They block.
@@ -50,11 +52,13 @@ public final class LedgerAdmin {
    * @param keys the idempotency keys of its last commits
    */
   public record ReplicaReport(
-      int shard,
-      long applied,
-      List<Link> recent,
-      Set<WriteId> staged,
-      List<Command.UsedKey> keys) {}
+      int shard, long applied, List<Link> recent, Set<WriteId> staged, List<Command.UsedKey> keys) {
+    /** The same with further commits, of which it knows from elsewhere. */
+    public ReplicaReport knowing(List<Link> more) {
+      return new ReplicaReport(
+          shard, applied, Stream.concat(recent.stream(), more.stream()).toList(), staged, keys);
+    }
+  }
 
   private final MemberCalls members;
 
@@ -71,10 +75,21 @@ public final class LedgerAdmin {
    * Resumes from the best log among the running members, without waiting for the rest. The replicas
    * must still confirm it.
    *
-   * @param goneStores those whose replicas are not waited for, at this start
+   * @param goneStores those that are not waited for: see {@link Waivers}
    */
   public void override(Set<String> goneStores) {
-    rebuild(Layout.EMPTY, List.of(), CommitRecord.builder(), List.of(), goneStores);
+    restart(requireStopped(List.of()), 0, new Command.Resume(newEra(), List.copyOf(goneStores)));
+  }
+
+  /** A mark for a rebuilt ledger, far past this version and all that the running members know. */
+  public Mark markAfter(long version) {
+    return new Mark(
+        newEra(),
+        statuses().stream().map(MemberStatus::version).reduce(version, Math::max) + Eras.GAP);
+  }
+
+  private static long newEra() {
+    return ThreadLocalRandom.current().nextLong() | 1;
   }
 
   /**
@@ -83,34 +98,51 @@ public final class LedgerAdmin {
    * @param layout the newest that any replica knows
    * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
    *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
-   * @param settings they take the place of all that survive; none, as in an override, keeps those
+   * @param settings they take the place of all that survive; none keeps those
    */
   public void rebuild(
       Layout layout,
       List<ReplicaReport> replicas,
       CommitRecordBuilder contents,
       List<Change.Setting> settings,
-      Set<String> goneStores) {
-    List<String> present =
-        requireStopped(replicas).stream()
-            .sorted(Comparator.comparing(MemberStatus::log).reversed())
-            .map(MemberStatus::name)
-            .toList();
-    Command restore =
+      Command.Renewal renewal) {
+    restart(
+        requireStopped(replicas),
+        renewal.mark().version(),
         new Command.Restore(
-            ThreadLocalRandom.current().nextLong() | 1,
+            renewal.mark().era(),
             layout,
             tails(replicas),
             contents.build(new WriteId(0, 0, 0)),
             settings,
-            newestKeys(replicas));
+            newestKeys(replicas),
+            renewal));
+  }
+
+  /** The log gets a new name, so that a member that is absent cannot bring the old one back. */
+  private void restart(List<MemberStatus> running, long leastLogName, Command command) {
+    List<String> present =
+        running.stream()
+            .sorted(Comparator.comparing(MemberStatus::log).reversed())
+            .map(MemberStatus::name)
+            .toList();
+    long keptLog =
+        running.stream()
+            .filter(member -> !member.log().equals(MemberStatus.LogEnd.EMPTY))
+            .mapToLong(MemberStatus::logName)
+            .max()
+            .orElse(0);
+    long newLog =
+        running.stream().map(MemberStatus::logName).reduce(leastLogName, Math::max)
+            + ThreadLocalRandom.current().nextLong(1, Eras.GAP / 1000);
     byte[] request =
         Codec.command(
                 LedgerRequest.OVERRIDE
                     .begin()
                     .list(present, Encoder::string)
-                    .list(goneStores, Encoder::string),
-                restore)
+                    .fixed(keptLog)
+                    .fixed(newLog),
+                command)
             .toBytes();
     present.forEach(member -> Fiber.await(members.call(member, request, RESTORE_TIMEOUT_MILLIS)));
     List<MemberStatus> now = List.of();

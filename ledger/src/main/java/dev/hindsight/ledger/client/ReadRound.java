@@ -6,10 +6,13 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.state.Codec;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>The other members are asked only when one of the first fails or is slow. A majority that knows
- * less than an earlier round returned has lost its data, and is neither believed nor told.
+ * less than an earlier round returned has lost its data, and is neither believed nor told. Nor is a
+ * member of another history, however far that has got.
  */
 final class ReadRound {
   record Result(Catalog catalog, long paceNanos) {}
@@ -66,6 +70,7 @@ final class ReadRound {
   private @Nullable Catalog chosen;
   private @Nullable Future<?> timer;
   private boolean askedAll;
+  private boolean objected;
   private String lastFailure = "no reply in time";
 
   ReadRound(
@@ -120,7 +125,12 @@ final class ReadRound {
     News writeBack = itsVersion == null || chosen == null ? News.NONE : copy.after(itsVersion);
     byte[] request =
         writeBack
-            .encode(LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()))
+            .encode(
+                LedgerRequest.READ
+                    .begin()
+                    .fixed(readerId)
+                    .signed(copy.version())
+                    .fixed(copy.mark().era()))
             .toBytes();
     members
         .call(member, request, CALL_TIMEOUT_MILLIS)
@@ -150,10 +160,32 @@ final class ReadRound {
     }
   }
 
+  /**
+   * Only the leader takes it, and it decides whether the ledger or just that member has lost
+   * anything.
+   */
+  private void object(String member) {
+    if (!objected) {
+      objected = true;
+      Command objection = new Command.Objection(members.self(), new Testimony(0, copy.mark()));
+      byte[] request = Codec.command(LedgerRequest.SUBMIT.begin(), objection).toBytes();
+      members.names().forEach(each -> members.call(each, request, CALL_TIMEOUT_MILLIS));
+    }
+    failed(
+        member,
+        new HindsightException(
+            ErrorCode.NOT_READY,
+            "it has lost commits that this node has seen, and needs a rebuild"));
+  }
+
   private void answered(String member, Decoder reply) {
     paceNanos = Math.max(paceNanos, reply.number());
+    if (!copy.accepts(reply)) {
+      object(member);
+      return;
+    }
     News news = News.decode(reply);
-    if (reply.hasMore() && reply.number() > copy.version()) {
+    if (reply.hasMore() && copy.wants(reply.number())) {
       copy.jumpTo(Catalog.decode(reply));
     }
     copy.follow(news);

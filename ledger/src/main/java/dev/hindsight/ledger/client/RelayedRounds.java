@@ -57,7 +57,13 @@ final class RelayedRounds {
     Line line = new Line(relay, LoopTimers.current());
     boolean overlaps = requestsOut.merge(line, 1, Integer::sum) > 1;
     byte[] request =
-        LedgerRequest.READ.begin().fixed(readerId).signed(copy.version()).bool(overlaps).toBytes();
+        LedgerRequest.READ
+            .begin()
+            .fixed(readerId)
+            .signed(copy.version())
+            .bool(overlaps)
+            .fixed(copy.mark().era())
+            .toBytes();
     long confirmedBefore = confirmed.get();
     return relays
         .call(relay, request, CALL_TIMEOUT_MILLIS)
@@ -67,9 +73,12 @@ final class RelayedRounds {
 
   private ReadRound.Result answered(String relay, long confirmedBefore, Decoder reply) {
     long paceNanos = reply.number();
+    if (!copy.accepts(reply)) {
+      throw new HindsightException(ErrorCode.NOT_READY, relay + " follows another history");
+    }
     News news = News.decode(reply);
     confirmed.accumulateAndGet(news.known(), Math::max);
-    if (reply.hasMore() && news.known() > copy.version()) {
+    if (reply.hasMore() && copy.wants(news.known())) {
       copy.jumpTo(Catalog.decode(reply));
     }
     copy.follow(news);

@@ -8,9 +8,12 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.protocol.AnyMemberRequest;
+import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -26,9 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
+  private static final long DOSSIER_PATIENCE_MILLIS = 500;
   private static final long BUNCH_GAP_MICROS = 1_000;
 
   private final MemberCalls quickestFirst;
+
+  /** Mostly the leader alone has applied what a dossier is asked for. */
+  private final MemberCalls leaderFirst;
+
   private final CatalogCopy copy = new CatalogCopy();
   private final Snapshots snapshots;
   private final Relays relays;
@@ -51,6 +59,7 @@ public final class RemoteLedger implements LedgerClient {
 
   private RemoteLedger(Network network, List<String> members, List<String> relays) {
     quickestFirst = new MemberCalls(network, members);
+    leaderFirst = new MemberCalls(network, members);
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, copy, this.relays, Pacer.newReaderId(false));
@@ -118,6 +127,16 @@ public final class RemoteLedger implements LedgerClient {
   @Override
   public CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
     return lookUp(new LookUp.OfLayout(knownEpoch, waitMillis), Layout::decode);
+  }
+
+  @Override
+  public CompletableFuture<Dossier> dossier(Dossier.Request request) {
+    byte[] encoded = request.encode(LedgerRequest.DOSSIER.begin()).toBytes();
+    return closed
+        ? stopping()
+        : new AnyMemberRequest<>(
+                leaderFirst, encoded, DOSSIER_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, Dossier::decode)
+            .run();
   }
 
   private <T> CompletableFuture<T> lookUp(LookUp lookUp, Function<Decoder, T> reader) {

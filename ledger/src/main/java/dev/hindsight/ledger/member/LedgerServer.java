@@ -4,7 +4,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.state.Codec;
@@ -14,11 +14,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +43,12 @@ public final class LedgerServer implements AutoCloseable {
   private final long entriesPerSnapshot;
   private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final AtomicReference<Member.@Nullable Waiver> waiver = new AtomicReference<>();
+
+  /**
+   * The newest layout that any node has said it knows. Such a node need not be one that is asked.
+   */
+  private final LongAccumulator epochInUse = new LongAccumulator(Math::max, 0);
+
   private final Semaphore nudges = new Semaphore(0);
   private final Thread thread = Thread.ofPlatform().name("ledger").daemon().unstarted(this::run);
   private volatile @Nullable Member member;
@@ -143,12 +149,16 @@ public final class LedgerServer implements AutoCloseable {
     LedgerRequest kind = LedgerRequest.of(in);
     if (kind == LedgerRequest.OVERRIDE) {
       waiver.set(
-          new Member.Waiver(
-              in.list(Decoder::string),
-              Set.copyOf(in.list(Decoder::string)),
-              (Command.Restore) Codec.command(in)));
+          new Member.Waiver(in.list(Decoder::string), in.fixed(), in.fixed(), Codec.command(in)));
       nudges.release();
       return CompletableFuture.completedFuture(new byte[0]);
+    }
+    if (kind == LedgerRequest.LAYOUT || kind == LedgerRequest.DOSSIER) {
+      Decoder peek = new Decoder(request, 1, request.length - 1);
+      epochInUse.accumulate(
+          kind == LedgerRequest.LAYOUT
+              ? peek.signed()
+              : Dossier.Request.decode(peek).testimony().layoutEpoch());
     }
     Member current = member;
     if (current == null || waiver.get() != null) {
@@ -159,8 +169,16 @@ public final class LedgerServer implements AutoCloseable {
 
   private void run() {
     while (!closed) {
-      try (Member life = open(waiver.getAndSet(null))) {
-        live(life);
+      try {
+        boolean superseded;
+        try (Member life = open(waiver.getAndSet(null))) {
+          superseded = live(life);
+        }
+        if (superseded) {
+          LOG.warn(
+              "The other members went on without this one; its log is set aside and copied anew");
+          folder.setAside();
+        }
       } catch (IOException | RuntimeException failure) {
         LOG.error("The ledger member failed, and starts again", failure);
         rest(RESTART_MILLIS);
@@ -174,11 +192,25 @@ public final class LedgerServer implements AutoCloseable {
    * after.
    */
   private Member open(Member.@Nullable Waiver granted) throws IOException {
+    if (granted != null) {
+      long name = folder.logName().read();
+      if (name != granted.keptLog() && name != granted.newLog()) {
+        folder.setAside();
+      }
+      folder.logName().write(granted.newLog());
+    }
     for (int failures = 0; ; ) {
       boolean wasWritable = folder.isWritable();
       try {
         return new Member(
-            members, folder, firstLayout, witnesses, courier, granted, entriesPerSnapshot);
+            members,
+            folder,
+            firstLayout,
+            witnesses,
+            courier,
+            granted,
+            epochInUse::get,
+            entriesPerSnapshot);
       } catch (IOException | RuntimeException failure) {
         if (!wasWritable
             || !folder.isWritable()
@@ -196,13 +228,17 @@ public final class LedgerServer implements AutoCloseable {
     }
   }
 
-  private void live(Member life) throws IOException {
+  /** Returns whether its log has been superseded. */
+  private boolean live(Member life) throws IOException {
     member = life;
     try {
       String logged = "";
       for (long step = 0; !closed && waiver.get() == null; step++) {
         if (!life.isAlive()) {
           throw new IOException("Ratis has stopped");
+        }
+        if (life.isSuperseded()) {
+          return true;
         }
         if (!life.isTrusted()) {
           life.join();
@@ -218,6 +254,7 @@ public final class LedgerServer implements AutoCloseable {
         }
         rest(life.isReady() || step > QUICK_JOIN_STEPS ? STEP_MILLIS : JOIN_STEP_MILLIS);
       }
+      return false;
     } finally {
       member = null;
     }

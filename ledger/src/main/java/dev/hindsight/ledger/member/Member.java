@@ -8,7 +8,10 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.protocol.AnyMemberRequest;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
@@ -20,15 +23,18 @@ import dev.hindsight.ledger.protocol.Receipt;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.RestoreParts;
+import dev.hindsight.ledger.state.Standing;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -48,9 +54,18 @@ import org.slf4j.LoggerFactory;
  */
 final class Member implements AutoCloseable {
   /**
-   * An operator's leave to start with these members alone, and without a word from these stores.
+   * An operator's leave to start with these members alone.
+   *
+   * @param keptLog the {@link LogName} of the logs to go on from
+   * @param newLog the name that they get
    */
-  record Waiver(List<String> present, Set<String> stores, Command.Restore restore) {}
+  record Waiver(List<String> present, long keptLog, long newLog, Command command) {
+    List<? extends Command> commands() {
+      return command instanceof Command.Restore restore
+          ? RestoreParts.of(restore)
+          : List.of(command);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final RaftGroupId GROUP =
@@ -72,7 +87,10 @@ final class Member implements AutoCloseable {
   private final MemberCalls members;
   private final MemberFolder folder;
   private final Layout firstLayout;
-  private final List<Command.RestorePart> restore;
+  private final List<? extends Command> restore;
+  private final LongSupplier epochInUse;
+  private final Notary notary;
+  private final Doubts doubts;
   private final StartGate gate;
   private final RaftServer server;
   private final RaftServer.Division raft;
@@ -101,17 +119,22 @@ final class Member implements AutoCloseable {
       Witnesses witnesses,
       Courier courier,
       @Nullable Waiver waiver,
+      LongSupplier epochInUse,
       long entriesPerSnapshot)
       throws IOException {
     this.members = members;
     this.folder = folder;
     damaged = folder.isDamaged();
-    restore = waiver == null ? List.of() : RestoreParts.of(waiver.restore);
+    restore = waiver == null ? List.of() : waiver.commands();
+    this.epochInUse = epochInUse;
     this.firstLayout = firstLayout;
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
-    rollCall = new RollCall(witnesses, waiver == null ? Set.of() : waiver.stores);
+    gate.name(folder.logName().read());
+    rollCall = new RollCall(witnesses, waiver == null ? witnesses.configured() : List.of());
     machine = new RaftMachine(folder, gate::fail);
     reads = new ReadService(machine);
+    notary = new Notary(witnesses, machine);
+    doubts = new Doubts(witnesses, machine, this::deliver);
     Parameters parameters = new Parameters();
     RaftSender sender = new RaftSender(members, gate);
     parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
@@ -139,7 +162,7 @@ final class Member implements AutoCloseable {
       throw failure;
     }
     receiver = new RaftReceiver(server, folder, gate, this::status);
-    proposer = new Proposer(raft, members, machine, courier);
+    proposer = new Proposer(raft, members, machine, courier, notary);
     watch = new LeaderWatch(raft, members, gate, receiver);
     sender.follow(watch);
   }
@@ -157,7 +180,9 @@ final class Member implements AutoCloseable {
   CompletableFuture<byte[]> handle(LedgerRequest kind, Decoder in, byte[] request) {
     return switch (kind) {
       case READ -> confirmed().read(in);
-      case COMMITS -> answering(!cutOff).commits(in);
+      // Replicas drop staged writes on this answer, so it must be of the true history.
+      case COMMITS -> answering(!cutOff && isReady()).commits(in);
+      case DOSSIER -> dossier(Dossier.Request.decode(in));
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {
         reads.learn(News.decode(in));
@@ -167,6 +192,13 @@ final class Member implements AutoCloseable {
       case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
       default -> receiver.handle(kind, in);
     };
+  }
+
+  private CompletableFuture<byte[]> dossier(Dossier.Request request) {
+    if (trusted) {
+      doubts.weigh(request.node(), request.testimony());
+    }
+    return answering(!cutOff && isReady()).dossier(request);
   }
 
   private ReadService answering(boolean able) {
@@ -194,8 +226,16 @@ final class Member implements AutoCloseable {
     if (request.length > Limits.MAX_COMMAND_BYTES) {
       throw Decoder.malformed("a command is too long");
     }
-    if ((!trusted || unconfirmed != null) && !isBarrier(commands)) {
+    if ((!trusted || unconfirmed != null || !machine.objector().isEmpty())
+        && !isBarrier(commands)) {
       throw notReady("is " + state());
+    }
+    if (gate.stage() == StartGate.Stage.COLD && commands.getFirst() instanceof Command.Open) {
+      // No member is trusted before its barrier, so each then knows of the new era.
+      List<Command> both = List.of(commands.getFirst(), new Command.Begin(life));
+      Encoder encoded = new Encoder();
+      both.forEach(command -> Codec.command(encoded, command));
+      return proposer.propose(encoded.toBytes(), both, false);
     }
     return commands.isEmpty()
         ? CompletableFuture.completedFuture(new byte[0])
@@ -204,8 +244,10 @@ final class Member implements AutoCloseable {
 
   private static boolean isBarrier(List<Command> commands) {
     return commands.size() == 1
-        && (commands.getFirst() instanceof Command.Open
-            || commands.getFirst() instanceof Command.RestorePart);
+        && switch (commands.getFirst()) {
+          case Command.Open _, Command.RestorePart _, Command.Resume _, Command.Objection _ -> true;
+          default -> false;
+        };
   }
 
   private HindsightException notReady(String why) {
@@ -226,7 +268,7 @@ final class Member implements AutoCloseable {
   }
 
   boolean isReady() {
-    return trusted && unconfirmed == null && !lostCommits;
+    return trusted && unconfirmed == null && !lostCommits && machine.objector().isEmpty();
   }
 
   String state() {
@@ -235,6 +277,9 @@ final class Member implements AutoCloseable {
     }
     if (!trusted || hasFailed()) {
       return "waiting for " + gate.waitingFor();
+    }
+    if (!machine.objector().isEmpty()) {
+      return "waiting for " + RollCall.lostTo(List.of(machine.objector()));
     }
     HindsightException objection = unconfirmed;
     if (objection != null) {
@@ -264,6 +309,7 @@ final class Member implements AutoCloseable {
         Objects.toString(raft.getInfo().getLeaderId(), ""),
         raft.getInfo().getCurrentTerm(),
         last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()),
+        gate.logName(),
         machine.catalog().version(),
         state());
   }
@@ -286,10 +332,9 @@ final class Member implements AutoCloseable {
         return;
       }
     }
-    if (gate.hear(
-        status(), members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS), false)) {
+    if (gate.hear(status(), kin(false), false)) {
       gate.fence(status().term());
-      gate.hear(status(), members.statuses(members.others(), true, PROBE_TIMEOUT_MILLIS), true);
+      gate.hear(status(), kin(true), true);
     }
     if (gate.takesAppends() && (barrier == null || barrier.isCompletedExceptionally())) {
       CompletableFuture<Receipt> sent = deliver(new Command.Open(firstLayout));
@@ -298,6 +343,52 @@ final class Member implements AutoCloseable {
       }
       barrier = sent;
     }
+  }
+
+  /**
+   * The others as they count for this member. With no log of its own, it takes the name of theirs.
+   * Under an operator's command, those of another name have yet to get that command.
+   */
+  private List<MemberStatus> kin(boolean fence) throws IOException {
+    List<MemberStatus> others = members.statuses(members.others(), fence, PROBE_TIMEOUT_MILLIS);
+    if (!restore.isEmpty()) {
+      return others.stream().filter(other -> other.logName() == gate.logName()).toList();
+    }
+    if (status().log().equals(LogEnd.EMPTY)) {
+      long name =
+          others.stream()
+              .filter(other -> !other.log().equals(LogEnd.EMPTY))
+              .mapToLong(MemberStatus::logName)
+              .max()
+              .orElse(gate.logName());
+      name = workingLog(others).orElse(name);
+      if (name != gate.logName()) {
+        folder.logName().write(name);
+        gate.name(name);
+      }
+    }
+    return others.stream().map(other -> other.seenFrom(gate.logName())).toList();
+  }
+
+  /** The name of the log with which a majority works. */
+  private Optional<Long> workingLog(List<MemberStatus> others) {
+    List<Long> names =
+        others.stream()
+            .filter(other -> other.trusted() && other.confirmed())
+            .map(MemberStatus::logName)
+            .toList();
+    return names.stream()
+        .filter(name -> Collections.frequency(names, name) >= members.majority())
+        .findAny();
+  }
+
+  /** Whether an operator had the others go on without this member, whose log is of no more use. */
+  boolean isSuperseded() {
+    return (!trusted || cutOff)
+        && !status().log().equals(LogEnd.EMPTY)
+        && workingLog(members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS))
+            .filter(name -> name != gate.logName())
+            .isPresent();
   }
 
   private CompletableFuture<Receipt> deliver(Command command) {
@@ -316,12 +407,21 @@ final class Member implements AutoCloseable {
    */
   void confirm() {
     if (unconfirmed != null) {
-      long vouching =
-          members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS).stream()
-              .filter(other -> other.trusted() && other.confirmed())
-              .count();
-      unconfirmed = vouching >= members.majority() ? null : rollCall.objection(machine.catalog());
+      boolean vouched =
+          workingLog(members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS))
+              .filter(name -> name == gate.logName())
+              .isPresent();
+      unconfirmed = vouched ? null : objection();
     }
+  }
+
+  private @Nullable HindsightException objection() {
+    Standing standing = machine.read(LedgerState::standing);
+    HindsightException objection = rollCall.objection(standing, ~standing.waived());
+    String user = "a node that follows the layout";
+    return doubts.weigh(user, new Testimony(epochInUse.getAsLong(), Mark.NONE))
+        ? new HindsightException(ErrorCode.NOT_READY, RollCall.lostTo(List.of(user)))
+        : objection;
   }
 
   /** A trusted member's chores. */
@@ -333,6 +433,10 @@ final class Member implements AutoCloseable {
     }
     cutOff = nowNanos - ledNanos > CUT_OFF_NANOS;
     lostCommits = machine.read(LedgerState::hasLostCommits);
+    if (isReady() && raft.getInfo().isLeaderReady()) {
+      notary.catchUp();
+      doubts.callWaivedStores();
+    }
     if (nowNanos - tickedNanos > TICK_NANOS
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {

@@ -31,8 +31,9 @@ import org.apache.ratis.util.FileUtils;
  * What a member keeps on disk.
  *
  * <pre>
- * raft-3/    Ratis' log and snapshots. The number is the format of the commands in the log
+ * raft-4/    Ratis' log and snapshots. The number is the format of the commands in the log
  * damaged/   a folder that would not open, kept until the member has caught up without it
+ * log-name   see {@link LogName}
  * lock       held while a process uses the folder
  * </pre>
  *
@@ -41,7 +42,7 @@ import org.apache.ratis.util.FileUtils;
  * not take it for damaged.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", 1);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
@@ -202,6 +203,10 @@ final class MemberFolder implements AutoCloseable {
     }
   }
 
+  LogName logName() {
+    return new LogName(raft.resolveSibling("log-name"));
+  }
+
   boolean isDamaged() {
     return Files.exists(damaged);
   }
@@ -211,7 +216,7 @@ final class MemberFolder implements AutoCloseable {
     if (isDamaged()) {
       FileUtils.deleteFully(raft);
     } else {
-      Files.move(raft, damaged);
+      Files.move(Files.createDirectories(raft), damaged);
       Folders.sync(requireNonNull(raft.getParent()));
     }
   }

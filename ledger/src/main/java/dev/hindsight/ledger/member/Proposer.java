@@ -90,12 +90,19 @@ final class Proposer implements AutoCloseable {
   private final MemberCalls members;
   private final RaftMachine machine;
   private final Courier courier;
+  private final Notary notary;
   private final Thread thread =
       Thread.ofPlatform().name("ledger-proposer").daemon().unstarted(this::run);
   private volatile boolean closed;
   private long callId;
 
-  Proposer(RaftServer.Division raft, MemberCalls members, RaftMachine machine, Courier courier) {
+  Proposer(
+      RaftServer.Division raft,
+      MemberCalls members,
+      RaftMachine machine,
+      Courier courier,
+      Notary notary) {
+    this.notary = notary;
     this.raft = raft;
     this.members = members;
     this.machine = machine;
@@ -234,6 +241,9 @@ final class Proposer implements AutoCloseable {
       Iterator<CompletableFuture<Outcome>> delivered =
           courier.deliver(machine.catalog().layout(), parcels).iterator();
       places.forEach(place -> results.set(place, delivered.next()));
+    }
+    for (int i = 0; i < outcomes.size(); i++) {
+      results.set(i, notary.release(commands.get(i), results.get(i), outcomes.get(i)));
     }
     return results;
   }

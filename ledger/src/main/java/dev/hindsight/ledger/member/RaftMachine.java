@@ -9,6 +9,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.News;
@@ -55,6 +56,7 @@ final class RaftMachine extends BaseStateMachine {
   private volatile LedgerState state = new LedgerState(Layout.EMPTY);
   private volatile Catalog catalog = state.catalog();
   private volatile @Nullable SnapshotInfo latestSnapshot;
+  private volatile String objector = "";
   private volatile Runnable onAdvance = () -> {};
 
   private final MemberFolder folder;
@@ -72,6 +74,11 @@ final class RaftMachine extends BaseStateMachine {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  /** See {@link LedgerState#objector}. */
+  String objector() {
+    return objector;
   }
 
   void onAdvance(Runnable task) {
@@ -164,6 +171,7 @@ final class RaftMachine extends BaseStateMachine {
             case Command.Commit commit -> commit.record();
             case Command.EarlierCommit earlier -> earlier.commit().record();
             case Command.Amend amend -> amend.change();
+            case Command.Begin _ -> Eras.of(state.catalog()).asSetting();
             default -> null;
           };
       if (change == null) {
@@ -176,6 +184,7 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   private void publish() {
+    objector = state.objector();
     catalog = state.catalog();
     feed.skipTo(catalog.version());
     onAdvance.run();

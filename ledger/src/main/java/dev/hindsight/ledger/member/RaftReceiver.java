@@ -81,11 +81,11 @@ final class RaftReceiver implements AutoCloseable {
     try {
       return switch (kind) {
         case STATUS -> status(in.bool());
-        case RAFT_VOTE -> vote(RequestVoteRequestProto.parseFrom(in.bytes()));
-        case RAFT_APPEND -> append(AppendEntriesRequestProto.parseFrom(in.bytes())).toByteArray();
+        case RAFT_VOTE -> vote(RequestVoteRequestProto.parseFrom(message(in)));
+        case RAFT_APPEND -> append(AppendEntriesRequestProto.parseFrom(message(in))).toByteArray();
         case RAFT_SNAPSHOT ->
-            install(InstallSnapshotRequestProto.parseFrom(in.bytes())).toByteArray();
-        case RAFT_STAND -> stand(StartLeaderElectionRequestProto.parseFrom(in.bytes()));
+            install(InstallSnapshotRequestProto.parseFrom(message(in))).toByteArray();
+        case RAFT_STAND -> stand(StartLeaderElectionRequestProto.parseFrom(message(in)));
         default -> throw Decoder.malformed(kind + " is not for Raft");
       };
     } catch (IOException | IllegalStateException failure) {
@@ -94,6 +94,14 @@ final class RaftReceiver implements AutoCloseable {
     } finally {
       answered.incrementAndGet();
     }
+  }
+
+  private byte[] message(Decoder in) {
+    byte[] message = in.bytes();
+    if (in.fixed() != gate.logName()) {
+      throw notReady("its log is of another history");
+    }
+    return message;
   }
 
   private byte[] status(boolean fence) {

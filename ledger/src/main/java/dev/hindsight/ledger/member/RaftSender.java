@@ -231,7 +231,10 @@ final class RaftSender implements RaftServerRpc {
       Meanwhile meanwhile)
       throws IOException {
     Future<byte[]> reply =
-        members.call(member, kind.begin().bytes(message.toByteArray()).toBytes(), timeoutMillis);
+        members.call(
+            member,
+            kind.begin().bytes(message.toByteArray()).fixed(gate.logName()).toBytes(),
+            timeoutMillis);
     while (true) {
       try {
         return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS);

@@ -8,8 +8,11 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Feed;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.News;
@@ -66,9 +69,15 @@ final class ReadService {
     Pacer pacer = Pacer.isRelay(reader) ? relayPacer : directPacer;
     Encoder reply = new Encoder().number(pacer.paceNanos(reader));
     long readerVersion = in.signed();
-    feed.learn(News.decode(in));
+    long readerEra = in.fixed();
+    News writeBack = News.decode(in);
+    Catalog applied = machine.catalog();
+    boolean kin = Introduction.write(applied, readerEra, reply);
+    if (kin) {
+      feed.learn(writeBack);
+    }
     News news = feed.after(readerVersion);
-    if (news.base() <= readerVersion) {
+    if (kin && news.base() <= readerVersion) {
       return CompletableFuture.completedFuture(news.encode(reply).toBytes());
     }
     return CompletableFuture.supplyAsync(
@@ -135,8 +144,21 @@ final class ReadService {
               applied.truncatedThrough(),
               applied.layoutEpoch(),
               applied.floor(),
+              applied.confirmed(),
               carried);
         });
+  }
+
+  /** A node is never given less than it has noted. */
+  CompletableFuture<byte[]> dossier(Dossier.Request request) {
+    Catalog applied = machine.catalog();
+    if (applied.version() < request.leastVersion()
+        || !Eras.of(applied).includes(request.testimony().mark(), applied.version())) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "the member knows less than " + request.node());
+    }
+    return CompletableFuture.supplyAsync(
+        () -> machine.read(state -> state.dossier(request)).get().encode(new Encoder()).toBytes());
   }
 
   CompletableFuture<byte[]> layout(Decoder in) {

@@ -1,13 +1,15 @@
 package dev.hindsight.ledger.member;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.member.Witnesses.Testimony;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.state.Standing;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,42 +20,55 @@ import org.jspecify.annotations.Nullable;
  * Asks the voters of every shard whether they know of more than the ledger does. After a cold start
  * nothing else can tell a ledger that was rolled back or wiped from a sound one. A write is
  * acknowledged only once a majority of its shards has synced its commit, so any majority would
- * know.
+ * know, unless one of it has lost its disk. So a folder that is still being filled counts only if
+ * every voter has answered, as in a new cluster.
  *
  * <p>For one thread.
  */
 final class RollCall {
   private final Witnesses witnesses;
-  private final Set<String> waivedStores;
+
+  /** Nodes that may be in no shard of the ledger's layout, and are asked all the same. */
+  private final List<String> others;
+
   private final Map<String, CompletableFuture<Testimony>> asked = new HashMap<>();
   private final Map<String, Testimony> heard = new HashMap<>();
 
   /** The nodes that have had one chance to answer. */
   private final Set<String> tried = new HashSet<>();
 
-  RollCall(Witnesses witnesses, Set<String> waivedStores) {
+  RollCall(Witnesses witnesses, List<String> others) {
     this.witnesses = witnesses;
-    this.waivedStores = waivedStores;
+    this.others = others;
   }
 
   /**
    * Weighs the answers so far, and asks again where they are not enough. Old answers are weighed
    * before they are replaced, so a member that merely lags behind new commits comes to pass.
    *
+   * @param stores the mask of those that must confirm it
    * @return what the ledger is waiting for, or null once it is borne out. {@code STORE_UNREACHABLE}
    *     if that is only answers
    */
-  @Nullable HindsightException objection(Catalog catalog) {
+  @Nullable HindsightException objection(Standing ledger, long stores) {
     Set<String> wanted = new TreeSet<>();
-    HindsightException objection = weigh(catalog, wanted);
+    HindsightException objection = weigh(ledger, stores, wanted);
     if (objection != null && collect()) {
       wanted.clear();
-      objection = weigh(catalog, wanted);
+      objection = weigh(ledger, stores, wanted);
     }
     if (objection != null) {
-      wanted.forEach(node -> asked.computeIfAbsent(node, witnesses::ask));
+      wanted.forEach(node -> asked.computeIfAbsent(node, _ -> witnesses.ask(node, 0)));
     }
     return objection;
+  }
+
+  /** The nodes that seem to know more than the ledger. */
+  List<Command.Objection> objections(Standing ledger) {
+    return heard.entrySet().stream()
+        .filter(answer -> ledger.lacks(answer.getValue()))
+        .map(answer -> new Command.Objection(answer.getKey(), answer.getValue()))
+        .toList();
   }
 
   private boolean collect() {
@@ -73,44 +88,58 @@ final class RollCall {
             });
   }
 
-  private @Nullable HindsightException weigh(Catalog catalog, Set<String> wanted) {
-    Layout layout = catalog.layout();
-    Set<String> ahead = new TreeSet<>();
+  private @Nullable HindsightException weigh(Standing ledger, long stores, Set<String> wanted) {
+    Layout layout = ledger.catalog().layout();
     Set<String> silent = new TreeSet<>();
     for (Shard shard : layout.shards()) {
-      String store = layout.store(shard.store()).name();
-      if (shard.retired() || waivedStores.contains(store)) {
-        continue;
-      }
-      int confirming = 0;
-      for (String voter : shard.voters()) {
-        Testimony testimony = heard.get(voter);
-        Long applied = testimony == null ? null : testimony.applied().get(shard.id());
-        if ((testimony != null && testimony.layoutEpoch() > layout.epoch())
-            || (applied != null && applied > catalog.lastCommit(shard.id()))) {
-          ahead.add("store " + store + " on " + voter);
-          wanted.add(voter);
-        } else if (applied == null) {
-          wanted.add(voter);
-        } else {
-          confirming++;
-        }
-      }
-      if (confirming < shard.majority() || !tried.containsAll(shard.voters())) {
-        silent.add(store);
+      if (!shard.retired() && (stores >>> shard.store() & 1) != 0 && !isBorneOut(shard, wanted)) {
+        silent.add("store " + layout.store(shard.store()).name());
       }
     }
+    // A ledger that has lost everything looks like a new one, and so may its first replicas.
+    Set<String> enough = ledger.catalog().version() == 0 ? heard.keySet() : tried;
+    List<String> unheard =
+        others.stream()
+            .filter(node -> layout.shardsOn(node).isEmpty() && !enough.contains(node))
+            .toList();
+    wanted.addAll(unheard);
+    List<String> ahead = objections(ledger).stream().map(Command.Objection::node).sorted().toList();
+    wanted.addAll(ahead);
     if (!ahead.isEmpty()) {
-      return new HindsightException(
-          ErrorCode.NOT_READY,
-          "a rebuild: the ledger has lost commits that are known to "
-              + String.join(", ", ahead.stream().limit(3).toList()));
+      return new HindsightException(ErrorCode.NOT_READY, lostTo(ahead));
     }
-    return silent.isEmpty()
+    if (!silent.isEmpty()) {
+      return new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "%s to confirm that the ledger has lost nothing: start a majority of its replicas, or run 'cluster ledger-waive' if it is gone"
+              .formatted(String.join(" and ", silent)));
+    }
+    return unheard.isEmpty()
         ? null
         : new HindsightException(
             ErrorCode.STORE_UNREACHABLE,
-            "store %s to confirm that the ledger has lost nothing: start a majority of its replicas, or run 'cluster ledger-waive' if it is gone"
-                .formatted(String.join(" and store ", silent)));
+            "%s to confirm that the cluster is new: start them, or run 'cluster ledger-override'"
+                .formatted(String.join(", ", unheard)));
+  }
+
+  static String lostTo(List<String> nodes) {
+    return "a rebuild: the ledger has lost commits that are known to "
+        + String.join(", ", nodes.stream().limit(3).toList());
+  }
+
+  private boolean isBorneOut(Shard shard, Set<String> wanted) {
+    int answered = 0;
+    int vouching = 0;
+    for (String voter : shard.voters()) {
+      Testimony testimony = heard.get(voter);
+      if (testimony == null || !testimony.applied().containsKey(shard.id())) {
+        wanted.add(voter);
+      } else {
+        answered++;
+        vouching += testimony.filling().contains(shard.id()) ? 0 : 1;
+      }
+    }
+    return answered == shard.voters().size()
+        || (vouching >= shard.majority() && tried.containsAll(shard.voters()));
   }
 }

@@ -38,12 +38,22 @@ final class StartGate {
   private long lowestLeaderTerm;
   private LogEnd bestLog = LogEnd.EMPTY;
   private boolean fencedOthers;
+  private volatile long logName;
   private String waitingFor = "the other members";
 
   /** With an override, the named members are enough, whatever they have lost. */
   StartGate(int memberCount, @Nullable List<String> overrideWaitsFor) {
     this.memberCount = memberCount;
     this.overrideWaitsFor = overrideWaitsFor;
+  }
+
+  /** See {@link LogName}. */
+  long logName() {
+    return logName;
+  }
+
+  void name(long name) {
+    logName = name;
   }
 
   synchronized Stage stage() {

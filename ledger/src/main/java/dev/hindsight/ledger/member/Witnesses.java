@@ -1,40 +1,20 @@
 package dev.hindsight.ledger.member;
 
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
-import java.util.HashMap;
-import java.util.Map;
+import dev.hindsight.ledger.Testimony;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The replica nodes, as a member asks them whether the ledger has lost anything. */
+/** The replica nodes, as a member has them bear witness to the ledger's history. */
 public interface Witnesses {
   /**
-   * How far one node has got.
+   * It fails within some seconds if the node is silent.
    *
-   * @param layoutEpoch of the newest layout that it has ever been given
-   * @param applied by shard, the last commit in each folder that it has opened
+   * @param leastFact the node first makes sure that its {@link Dossier} reaches this version
    */
-  record Testimony(long layoutEpoch, Map<Integer, Long> applied) {
-    public byte[] encode() {
-      return new Encoder()
-          .number(layoutEpoch)
-          .list(
-              applied.entrySet(),
-              (out, shard) -> out.number(shard.getKey()).number(shard.getValue()))
-          .toBytes();
-    }
+  CompletableFuture<Testimony> ask(String node, long leastFact);
 
-    public static Testimony decode(byte[] reply) {
-      Decoder in = new Decoder(reply);
-      long layoutEpoch = in.number();
-      Map<Integer, Long> applied = new HashMap<>();
-      for (int left = in.count(); left > 0; left--) {
-        applied.put(in.natural(), in.number());
-      }
-      return new Testimony(layoutEpoch, applied);
-    }
+  /** The replica nodes of the configuration. A layout that has been lost may have used any. */
+  default List<String> configured() {
+    return List.of();
   }
-
-  /** It fails within a second or two if the node is silent. */
-  CompletableFuture<Testimony> ask(String node);
 }

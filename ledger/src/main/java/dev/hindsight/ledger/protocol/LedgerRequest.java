@@ -5,7 +5,9 @@ import dev.hindsight.core.Encoder;
 
 /** The first byte of a message to a member or a relay. Ordinals are sent: only append. */
 public enum LedgerRequest {
-  /** A reader's id, the version it has, and {@link News} to write back. Gives a pace and news. */
+  /**
+   * A reader's id, version and era, and {@link News} to write back. Gives a pace, eras and news.
+   */
   READ,
   /** {@link News} from the leader. */
   LEARN,
@@ -19,8 +21,8 @@ public enum LedgerRequest {
   /** Whether to fence off the current term. Gives a {@link MemberStatus}. */
   STATUS,
   /**
-   * The members to wait for, the stores not to wait for, and a {@link Command.Restore} with which
-   * to start again.
+   * The members to wait for, the log to keep and its new name, and a {@link Command.Resume} or
+   * {@link Command.Restore} with which to start again.
    */
   OVERRIDE,
   RAFT_VOTE,
@@ -31,7 +33,9 @@ public enum LedgerRequest {
   /** Gives what a member tells the others about its disk and its lag. */
   HEALTH,
   /** As {@link #SUBMIT}, for commands that may wait for others. */
-  SUBMIT_PATIENTLY;
+  SUBMIT_PATIENTLY,
+  /** A {@link Dossier.Request}. */
+  DOSSIER;
 
   private static final LedgerRequest[] ALL = values();
 

@@ -11,6 +11,7 @@ import dev.hindsight.core.Encoder;
  * @param confirmed whether the replicas bear it out, so that it takes reads and writes
  * @param damaged whether it set its folder aside and has not caught up since
  * @param leader whom it takes for the leader, or the empty string
+ * @param logName the Raft history that its log belongs to
  * @param version the last that it has applied
  * @param state in words, for an operator
  */
@@ -23,6 +24,7 @@ public record MemberStatus(
     String leader,
     long term,
     LogEnd log,
+    long logName,
     long version,
     String state) {
   /** How a state begins if the ledger has refused an operator's command. */
@@ -38,6 +40,13 @@ public record MemberStatus(
     }
   }
 
+  /** To a member of another Raft history, this one has lost its log. */
+  public MemberStatus seenFrom(long otherLogName) {
+    return otherLogName == logName
+        ? this
+        : new MemberStatus(name, life, false, false, true, "", 0, LogEnd.EMPTY, logName, 0, state);
+  }
+
   public byte[] toBytes() {
     return new Encoder()
         .string(name)
@@ -49,6 +58,7 @@ public record MemberStatus(
         .number(term)
         .number(log.term)
         .signed(log.index)
+        .fixed(logName)
         .number(version)
         .string(state)
         .toBytes();
@@ -64,6 +74,7 @@ public record MemberStatus(
         in.string(),
         in.number(),
         new LogEnd(in.number(), in.signed()),
+        in.fixed(),
         in.number(),
         in.string());
   }

@@ -69,6 +69,7 @@ final class RecentLinks implements CommitListener {
                 0,
                 catalog.layout().epoch(),
                 0,
+                0,
                 Map.of()));
   }
 }

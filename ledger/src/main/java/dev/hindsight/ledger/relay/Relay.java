@@ -9,6 +9,7 @@ import dev.hindsight.ledger.client.LookUp;
 import dev.hindsight.ledger.client.Relays;
 import dev.hindsight.ledger.client.Scheduler;
 import dev.hindsight.ledger.client.Snapshots;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -63,7 +64,7 @@ public final class Relay {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
-      case READ -> read(in.fixed(), in.signed(), in.bool());
+      case READ -> read(in.fixed(), in.signed(), in.bool(), in.fixed());
       case COMMITS ->
           commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
       case LAYOUT -> passOn(new LookUp.OfLayout(in.signed(), in.number()), Relay::layout);
@@ -78,7 +79,8 @@ public final class Relay {
    * @param overlaps whether the reader awaits an earlier reply, whose news is then not sent twice.
    *     If that reply is lost, the reader sees the gap and asks again.
    */
-  private CompletableFuture<byte[]> read(long reader, long itsVersion, boolean overlaps) {
+  private CompletableFuture<byte[]> read(
+      long reader, long itsVersion, boolean overlaps, long itsEra) {
     if (sentThrough.size() > MOST_READERS_KNOWN) {
       sentThrough.clear();
     }
@@ -91,8 +93,10 @@ public final class Relay {
               long readerVersion =
                   overlaps && sent != null ? Math.max(itsVersion, sent) : itsVersion;
               News news = copy.after(readerVersion).through(catalog.version());
-              Encoder reply = news.encode(new Encoder().number(paceNanos));
-              if (news.base() <= readerVersion) {
+              Encoder reply = new Encoder().number(paceNanos);
+              boolean kin = Introduction.write(catalog, itsEra, reply);
+              news.encode(reply);
+              if (kin && news.base() <= readerVersion) {
                 return CompletableFuture.completedFuture(reply.toBytes());
               }
               return CompletableFuture.supplyAsync(

@@ -7,13 +7,17 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.ByShard;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.Testimony;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of commands, outcomes and commit lists. Commands are stored: never reuse a tag. */
 public final class Codec {
@@ -42,9 +46,15 @@ public final class Codec {
               List<Command.Tail> tails,
               CommitRecord contents,
               List<Change.Setting> settings,
-              List<Command.UsedKey> keys) -> {
-        out.number(11)
-            .list(keys, (_, key) -> key.encode(out))
+              List<Command.UsedKey> keys,
+              Command.Renewal renewal) -> {
+        if (renewal == null) {
+          out.number(11);
+        } else {
+          ByShard.encode(renewal.mark().encode(out.number(40)), renewal.drops())
+              .list(renewal.waived(), Encoder::string);
+        }
+        out.list(keys, (_, key) -> key.encode(out))
             .list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
         layout.encode(out.fixed(nonce));
         out.list(
@@ -58,6 +68,13 @@ public final class Codec {
       case Command.Settled(int shard, long from, long through) ->
           out.number(13).number(shard).number(from).number(through);
       case Command.Recall(String key) -> out.number(8).string(key);
+      case Command.Begin(long era) -> out.number(41).fixed(era);
+      case Command.Objection(String node, Testimony testimony) ->
+          testimony.encode(out.number(42).string(node));
+      case Command.Resume(long era, List<String> waived) ->
+          out.number(43).fixed(era).list(waived, Encoder::string);
+      case Command.Readmit(int store) -> out.number(44).number(store);
+      case Command.Confirmed(Map<Integer, Long> commits) -> ByShard.encode(out.number(45), commits);
     }
     return out;
   }
@@ -71,15 +88,26 @@ public final class Codec {
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
       case 5 -> new Command.Tick();
       case 6 -> new Command.Open(Layout.decode(in));
-      case 7 -> restore(List.of(), List.of(), in);
+      case 7 -> restore(null, List.of(), List.of(), in);
       case 8 -> new Command.Recall(in.string());
       case 9 -> commit(new byte[0], in);
-      case 10 -> restore(List.of(), settings(in), in);
-      case 11 -> restore(in.list(Command.UsedKey::decode), settings(in), in);
+      case 10 -> restore(null, List.of(), settings(in), in);
+      case 11 -> restore(null, in.list(Command.UsedKey::decode), settings(in), in);
       case 12 -> new Command.RestorePart(in.fixed(), in.natural(), in.bool(), in.bytes());
       case 13 -> new Command.Settled(in.natural(), in.number(), in.number());
       case 20 -> commit(in.bytes(), in);
 
+      case 40 ->
+          restore(
+              new Command.Renewal(Mark.decode(in), ByShard.decode(in), in.list(Decoder::string)),
+              in.list(Command.UsedKey::decode),
+              settings(in),
+              in);
+      case 41 -> new Command.Begin(in.fixed());
+      case 42 -> new Command.Objection(in.string(), Testimony.decode(in));
+      case 43 -> new Command.Resume(in.fixed(), in.list(Decoder::string));
+      case 44 -> new Command.Readmit(in.natural());
+      case 45 -> new Command.Confirmed(ByShard.decode(in));
       default -> throw Decoder.malformed("unknown ledger command");
     };
   }
@@ -89,14 +117,18 @@ public final class Codec {
   }
 
   private static Command.Restore restore(
-      List<Command.UsedKey> keys, List<Change.Setting> settings, Decoder in) {
+      Command.@Nullable Renewal renewal,
+      List<Command.UsedKey> keys,
+      List<Change.Setting> settings,
+      Decoder in) {
     return new Command.Restore(
         in.fixed(),
         Layout.decode(in),
         in.list(_ -> new Command.Tail(in.natural(), in.number(), in.list(Codec::link))),
         CommitRecord.decode(in),
         settings,
-        keys);
+        keys,
+        renewal);
   }
 
   private static void commit(Encoder out, Command.Commit commit) {
@@ -141,6 +173,7 @@ public final class Codec {
       case Outcome.Incarnation(long incarnation, long lastCommit, long floor) ->
           out.number(2).number(incarnation).number(lastCommit).number(floor);
       case Outcome.Done _ -> out.number(3);
+      case Outcome.Unwitnessed(long version) -> out.number(10).number(version);
       case Outcome.Delivered(long version) -> out.number(5).number(version);
       case Outcome.Refused(Outcome.Reason reason, String message) ->
           out.number(4).number(reason.ordinal()).string(message);
@@ -153,6 +186,7 @@ public final class Codec {
       case 1 -> new Outcome.Duplicate(in.number(), in.list(Decoder::natural));
       case 2 -> new Outcome.Incarnation(in.number(), in.number(), in.number());
       case 3 -> new Outcome.Done();
+      case 10 -> new Outcome.Unwitnessed(in.number());
       case 4 -> new Outcome.Refused(in.oneOf(REASONS), in.string());
       case 5 -> new Outcome.Delivered(in.number());
       default -> throw Decoder.malformed("unknown ledger outcome");
@@ -166,7 +200,8 @@ public final class Codec {
         .number(commits.lastCommit())
         .number(commits.truncatedThrough())
         .number(commits.layoutEpoch())
-        .number(commits.floor());
+        .number(commits.floor())
+        .number(commits.confirmed());
   }
 
   public static ShardCommits commits(Decoder in) {
@@ -176,7 +211,13 @@ public final class Codec {
       carried.put(WriteId.decode(in), bytes);
     }
     return new ShardCommits(
-        in.list(Codec::link), in.number(), in.number(), in.number(), in.number(), carried);
+        in.list(Codec::link),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        carried);
   }
 
   public static void link(Encoder out, ShardCommits.Link link) {

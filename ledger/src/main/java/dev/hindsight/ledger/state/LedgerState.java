@@ -11,22 +11,29 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.Waivers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * order give the same outcomes and the same bytes. For one thread at a time.
  */
 public final class LedgerState {
-  /** After a restore, versions and incarnations skip this far, past any that were lost unseen. */
-  static final long RESTORE_GAP = 1_000_000_000;
 
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
@@ -51,6 +56,15 @@ public final class LedgerState {
   private RecentWrites recent = new RecentWrites();
   private UnstagedWrites unstaged = new UnstagedWrites();
   private RestoreParts restoreParts = new RestoreParts();
+  private Facts facts = new Facts(0);
+
+  /** The mask of {@link Waivers#in}. */
+  private long waived;
+
+  /** The node that has shown that commits were lost, or the empty string. */
+  private String objector = "";
+
+  private long objectedThrough;
   private long lastIncarnation;
   private long lastRestoreNonce;
 
@@ -74,6 +88,63 @@ public final class LedgerState {
         .anyMatch(shard -> histories.get(shard.id()).isBehind(shard));
   }
 
+  /** The node that has shown that this ledger must be rebuilt, or the empty string. */
+  public String objector() {
+    return objector;
+  }
+
+  public Standing standing() {
+    return new Standing(
+        catalog, histories.stream().mapToLong(ShardHistory::lastCommit).toArray(), waived);
+  }
+
+  /** The version of the last change that replica nodes must note: see {@link Dossier}. */
+  public long lastFact() {
+    return facts.last();
+  }
+
+  public boolean mayBeFact(long version) {
+    return facts.mayInclude(version);
+  }
+
+  /** What it gives does the slow part, on any thread. */
+  public Supplier<Dossier> dossier(Dossier.Request request) {
+    Eras eras = Eras.of(catalog);
+    Mark had = request.homesThrough();
+    Mark mark = new Mark(eras.current(), facts.last());
+    List<byte[]> more =
+        eras.lists(had.era()) && eras.includes(had, catalog.version())
+            ? facts.homesAfter(had.version())
+            : null;
+    // An emptying frees names for other stores, so a rebuild that knows of those must finish it.
+    Dossier.Proofs proofs =
+        request.proofs() || catalog.wasEmptiedAfter(had.version()) ? proofs() : null;
+    Catalog now = catalog;
+    return () -> Dossier.of(now, mark, more, proofs);
+  }
+
+  private Dossier.Proofs proofs() {
+    Dossier.Proofs proofs =
+        new Dossier.Proofs(catalog.version(), new ArrayList<>(), new HashMap<>());
+    for (Shard shard : catalog.layout().shards()) {
+      if (!shard.isDropped()) {
+        ShardHistory history = histories.get(shard.id());
+        long confirmed = Math.max(history.confirmed(), history.truncatedThrough());
+        proofs.links().addAll(history.after(confirmed));
+        proofs.carried().putAll(unstaged.after(shard.id(), confirmed));
+      }
+    }
+    return proofs;
+  }
+
+  private boolean isWaived(Shard shard) {
+    return !shard.isDropped() && (waived >>> shard.store() & 1) != 0;
+  }
+
+  private Refused waiver(Reason reason, Shard shard) {
+    return new Refused(reason, Waivers.explain(catalog.layout().store(shard.store())));
+  }
+
   public ShardCommits commits(int shard, long afterVersion) {
     if (!exists(shard)) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard " + shard);
@@ -84,7 +155,8 @@ public final class LedgerState {
         history.lastCommit(),
         history.truncatedThrough(),
         catalog.layout().epoch(),
-        settled.floor(),
+        isWaived(catalog.layout().shard(shard)) ? 0 : settled.floor(),
+        history.confirmed(),
         unstaged.after(shard, afterVersion));
   }
 
@@ -103,12 +175,25 @@ public final class LedgerState {
       case Command.Restore restore -> restore(restore);
       case Command.RestorePart part -> restore(part);
       case Command.Settled(int shard, long from, long through) -> settled(shard, from, through);
+      case Command.Begin(long era) -> begin(era);
+      case Command.Objection(String node, Testimony testimony) -> object(node, testimony);
+      case Command.Resume resume -> resume(resume);
+      case Command.Readmit(int store) -> readmit(store);
+      case Command.Confirmed(Map<Integer, Long> commits) -> {
+        commits.forEach(
+            (shard, commit) -> {
+              if (exists(shard)) {
+                histories.get(shard).confirm(commit);
+              }
+            });
+        yield DONE;
+      }
       case Command.Tick _ -> {
         settled.tick(catalog.version());
         yield DONE;
       }
       case Command.Open(Layout layout) -> {
-        if (catalog.version() == 0 && catalog.layout().epoch() == 0) {
+        if (catalog.version() == 0 && catalog.layout().epoch() == 0 && Eras.of(catalog).isEmpty()) {
           catalog = Catalog.of(layout);
           followLayout();
         }
@@ -161,6 +246,9 @@ public final class LedgerState {
       if (shard.retired() || shard.epoch() > commit.epoch()) {
         return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
       }
+      if (isWaived(shard)) {
+        return abort(record.id(), waiver(Reason.NOT_SETTLED, shard));
+      }
       holders.add(currentHolders(shard, commit.holders()));
       if (!commit.isUnstaged() && holders.getLast().size() < shard.majority()) {
         return new Refused(
@@ -199,6 +287,7 @@ public final class LedgerState {
                   + (mostContentBytes >> 20)
                   + " MiB"));
     }
+    facts.weigh(record, catalog, next);
     advanceTo(next);
     long version = catalog.version();
     List<Long> previous = new ArrayList<>();
@@ -264,6 +353,9 @@ public final class LedgerState {
     }
     for (Shard old : catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());
+      if (moved.epoch() != old.epoch() && isWaived(old)) {
+        return abort(id, waiver(Reason.INVALID, old));
+      }
       if (moved.epoch() != old.epoch()
           && !histories
               .get(old.id())
@@ -278,6 +370,7 @@ public final class LedgerState {
     if (change instanceof LayoutChange.DropStore) {
       recent.changeEverything(next.version());
     }
+    facts.weigh(change, catalog, next);
     advanceTo(next);
     followLayout();
     settled.committed(id, "", catalog.version());
@@ -292,6 +385,7 @@ public final class LedgerState {
   }
 
   private void followLayout() {
+    waived = Waivers.in(catalog);
     for (Shard shard : catalog.layout().shards()) {
       if (shard.id() == histories.size()) {
         histories.add(new ShardHistory(shard.bornVersion()));
@@ -307,6 +401,11 @@ public final class LedgerState {
     if (!exists(command.shard())
         || !catalog.layout().shard(command.shard()).nodes().contains(command.node())) {
       return invalid(command.node() + " does not hold shard " + command.shard());
+    }
+    Shard shard = catalog.layout().shard(command.shard());
+    if (isWaived(shard)) {
+      return new Refused(
+          Reason.NOT_SETTLED, "its store was waived, and has yet to confirm the ledger");
     }
     ShardHistory history = histories.get(command.shard());
     long incarnation = history.incarnate(command.node(), command.nonce(), ++lastIncarnation);
@@ -343,6 +442,86 @@ public final class LedgerState {
         : DONE;
   }
 
+  /** The first era takes no version: nobody follows a ledger that has none. */
+  private Outcome begin(long era) {
+    Eras eras = Eras.of(catalog);
+    if (eras.lists(era)) {
+      return DONE;
+    }
+    Change.Setting begun = eras.then(era, catalog.version()).asSetting();
+    Catalog before = catalog;
+    catalog =
+        eras.isEmpty()
+            ? catalog.apply(begun).skippedTo(catalog.version(), Map.of())
+            : catalog.apply(begun);
+    facts.weigh(begun, before, catalog);
+    return DONE;
+  }
+
+  private Outcome object(String node, Testimony testimony) {
+    if (standing().lacks(testimony)) {
+      objector = objector.isEmpty() ? node : objector;
+      objectedThrough = Math.max(objectedThrough, testimony.furthest());
+    }
+    return DONE;
+  }
+
+  private Outcome resume(Command.Resume resume) {
+    Eras eras = Eras.of(catalog);
+    if (!eras.lists(resume.era())) {
+      renew(
+          eras.then(resume.era(), catalog.version()),
+          catalog.version() + Eras.GAP,
+          resume.waived());
+    }
+    return DONE;
+  }
+
+  /**
+   * Skips to a version in a new era. A waived shard is given that version as its last commit, which
+   * no replica, copy or cache can have.
+   */
+  private void renew(Eras eras, long version, List<String> waivedStores) {
+    catalog = catalog.apply(eras.asSetting());
+    for (Store store : catalog.layout().liveStores()) {
+      if (waivedStores.contains(store.name())) {
+        catalog = catalog.apply(Waivers.setting(catalog, store.id(), true));
+      }
+    }
+    waived = Waivers.in(catalog);
+    Map<Integer, Long> unknown = new HashMap<>();
+    for (Shard shard : catalog.layout().shards()) {
+      if (isWaived(shard)) {
+        histories.get(shard.id()).keepOnly(List.of());
+        unknown.put(shard.id(), version);
+      }
+    }
+    skipTo(version, unknown);
+    facts = new Facts(version);
+  }
+
+  private void skipTo(long version, Map<Integer, Long> lastCommits) {
+    catalog = catalog.skippedTo(version, lastCommits);
+    // Incarnations rise far more slowly than versions skip, even if every member was lost.
+    lastIncarnation = Math.max(lastIncarnation + Eras.GAP, version);
+    settled.raiseFloor(version);
+    recent.changeEverything(version);
+  }
+
+  private Outcome readmit(int store) {
+    if ((waived >>> store & 1) != 0) {
+      Map<Integer, Long> lastCommits =
+          catalog.layout().shards().stream()
+              .filter(shard -> shard.store() == store && !shard.isDropped())
+              .collect(
+                  Collectors.toMap(Shard::id, shard -> histories.get(shard.id()).lastCommit()));
+      catalog = catalog.apply(Waivers.setting(catalog, store, false));
+      catalog = catalog.skippedTo(catalog.version(), lastCommits);
+      waived = Waivers.in(catalog);
+    }
+    return DONE;
+  }
+
   private Outcome restore(Command.RestorePart part) {
     if (part.nonce() == lastRestoreNonce) {
       return DONE;
@@ -365,6 +544,7 @@ public final class LedgerState {
         || restore.tails().stream().anyMatch(tail -> tail.shard() >= layout.shards().size())) {
       return invalid("the replicas name a shard or store that the ledger lacks");
     }
+    Map<Integer, Long> dropsKnown = Dossier.dropsIn(catalog);
     try {
       catalog = catalog.relaid(layout).apply(recounting(restore.contents()));
     } catch (HindsightException conflict) {
@@ -383,15 +563,37 @@ public final class LedgerState {
     }
     long highest =
         histories.stream().map(ShardHistory::lastCommit).reduce(catalog.version() - 1, Math::max);
-    catalog = catalog.skippedTo(highest + RESTORE_GAP, lastCommits);
-    // Incarnations rise far more slowly than versions skip, even if every member was lost.
-    lastIncarnation = Math.max(lastIncarnation + RESTORE_GAP, catalog.version());
+    Command.Renewal renewal = restore.renewal();
+    if (renewal == null) {
+      skipTo(highest + Eras.GAP, lastCommits);
+    } else {
+      renew(renewal, Math.max(highest, objectedThrough) + Eras.GAP, dropsKnown);
+    }
     lastRestoreNonce = restore.nonce();
     restoreParts.clear();
     restore.keys().forEach(used -> settled.used(used.key(), used.version()));
-    settled.raiseFloor(catalog.version());
-    recent.changeEverything(catalog.version());
     return DONE;
+  }
+
+  /** Layout epochs skip too, so that no layout of another history passes for a newer one. */
+  private void renew(Command.Renewal renewal, long leastVersion, Map<Integer, Long> dropsKnown) {
+    long version = Math.max(leastVersion, renewal.mark().version());
+    Map<Integer, Long> lastCommits = new HashMap<>();
+    for (Shard shard : catalog.layout().shards()) {
+      int id = shard.id();
+      lastCommits.put(
+          id,
+          shard.isDropped()
+              ? renewal.drops().getOrDefault(id, dropsKnown.getOrDefault(id, version))
+              : histories.get(id).lastCommit());
+    }
+    catalog =
+        catalog.relaid(catalog.layout().inEpoch(version)).skippedTo(catalog.version(), lastCommits);
+    for (Store store : catalog.layout().liveStores()) {
+      catalog = catalog.apply(Waivers.setting(catalog, store.id(), false));
+    }
+    objector = "";
+    renew(Eras.anew(renewal.mark().era(), version - 1), version, renewal.waived());
   }
 
   /** The replicas' counts take the place of the catalog's, which keeps what it knows of degrees. */
@@ -446,6 +648,8 @@ public final class LedgerState {
     }
     unstaged.encode(out.number(histories.size()));
     restoreParts.encode(out);
+    out.number(facts.last()).string(objector).number(objectedThrough);
+    histories.forEach(history -> out.number(history.confirmed()));
   }
 
   public static LedgerState decode(Decoder in) {
@@ -464,7 +668,15 @@ public final class LedgerState {
       } else {
         state.unstaged = UnstagedWrites.decode(in);
         state.restoreParts = in.hasMore() ? RestoreParts.decode(in) : state.restoreParts;
+        break;
       }
+    }
+    state.waived = Waivers.in(state.catalog);
+    state.facts = new Facts(in.hasMore() ? in.number() : state.catalog.version());
+    if (in.hasMore()) {
+      state.objector = in.string();
+      state.objectedThrough = in.number();
+      state.histories.forEach(history -> history.confirm(in.number()));
     }
     return state;
   }

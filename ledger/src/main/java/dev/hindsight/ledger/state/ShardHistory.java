@@ -47,6 +47,7 @@ public final class ShardHistory {
   private final Map<String, Life> lives = new TreeMap<>();
   private final Set<String> ahead = new TreeSet<>();
   private long truncatedThrough;
+  private long confirmed;
 
   ShardHistory(long truncatedThrough) {
     this.truncatedThrough = truncatedThrough;
@@ -118,12 +119,22 @@ public final class ShardHistory {
     lives.put(node, new Life(old.incarnation, Math.max(old.applied, version), old.nonces));
     ahead.remove(node);
     long byMajority = appliedByMajority(shard);
+    confirm(byMajority);
     long byAll = shard.nodes().stream().mapToLong(any -> life(any).applied).min().orElseThrow();
     while (!commits.isEmpty()
         && commits.getFirst().link.version()
             <= (commits.size() > KEPT_FOR_STRAGGLERS ? byMajority : byAll)) {
       truncatedThrough = commits.removeFirst().link.version();
     }
+  }
+
+  /** The last commit that a majority is known to have synced. Restarts do not lower it. */
+  long confirmed() {
+    return confirmed;
+  }
+
+  void confirm(long commit) {
+    confirmed = Math.max(confirmed, Math.min(commit, lastCommit()));
   }
 
   long appliedByMajority(Shard shard) {

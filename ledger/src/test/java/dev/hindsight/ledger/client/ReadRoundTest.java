@@ -51,9 +51,14 @@ class ReadRoundTest {
           }
           Decoder in = new Decoder(request, 1 + Long.BYTES, request.length - 1 - Long.BYTES);
           long readerVersion = in.signed();
+          in.fixed();
           feeds.get(node).learn(News.decode(in));
           return CompletableFuture.completedFuture(
-              feeds.get(node).after(readerVersion).encode(new Encoder().number(0)).toBytes());
+              feeds
+                  .get(node)
+                  .after(readerVersion)
+                  .encode(new Encoder().number(0).string("").number(0))
+                  .toBytes());
         }
       };
 

@@ -11,6 +11,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.member.TestLedger;
+import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -196,9 +197,23 @@ final class RelayTest {
 
   private static News news(Relays relays, long readerVersion, boolean overlaps) {
     byte[] request =
-        LedgerRequest.READ.begin().fixed(1).signed(readerVersion).bool(overlaps).toBytes();
+        LedgerRequest.READ
+            .begin()
+            .fixed(1)
+            .signed(readerVersion)
+            .bool(overlaps)
+            .fixed(era(relays))
+            .toBytes();
     Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     reply.number();
+    Introduction.read(reply);
     return News.decode(reply);
+  }
+
+  private static long era(Relays relays) {
+    byte[] request = LedgerRequest.READ.begin().fixed(2).signed(-1).bool(false).fixed(0).toBytes();
+    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
+    reply.number();
+    return Introduction.read(reply).eras().current();
   }
 }

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
@@ -62,11 +63,13 @@ class LedgerChurnTest {
       }
 
       assertEquals(List.of(), List.copyOf(violations));
-      Map<String, String> settings = ledger.read().settings();
+      Catalog end = ledger.read();
+      Map<String, String> settings = new HashMap<>(end.settings());
+      settings.remove(Eras.of(end).asSetting().key());
       Map<String, String> last = new HashMap<>();
       new TreeMap<>(acknowledged).values().forEach(value -> last.put(value.split(" ")[0], value));
       assertEquals(last, settings);
-      assertEquals(acknowledged.size(), ledger.read().version());
+      assertEquals(acknowledged.size() + Eras.of(end).count() - 1, end.version());
     }
   }
 

@@ -47,6 +47,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LedgerFaultsTest {
@@ -136,7 +138,7 @@ class LedgerFaultsTest {
 
     ledger.start(holder);
     ledger.awaitReady();
-    assertEquals(5, ledger.read().settings().size());
+    assertEquals(5, ledger.written());
   }
 
   @Test
@@ -151,7 +153,7 @@ class LedgerFaultsTest {
     ledger.stop(ledger.leader());
     ledger.write(1);
 
-    assertEquals(3 * TestLedger.ENTRIES_PER_SNAPSHOT + 1, ledger.read().settings().size());
+    assertEquals(3 * TestLedger.ENTRIES_PER_SNAPSHOT + 1, ledger.written());
   }
 
   @Test
@@ -209,7 +211,7 @@ class LedgerFaultsTest {
     ledger.write(1);
     ledger.start("l2");
     ledger.awaitReady();
-    assertEquals(6, ledger.read().settings().size());
+    assertEquals(6, ledger.written());
   }
 
   @Test
@@ -223,7 +225,71 @@ class LedgerFaultsTest {
     ledger.stop(ledger.leader());
     ledger.write(1);
 
-    assertEquals(6, ledger.read().settings().size());
+    assertEquals(6, ledger.written());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatMissedARebuildGivesUpItsLongerLog(boolean running) throws IOException {
+    ledger = new TestLedger(root, 3);
+    ledger.write(3 * TestLedger.ENTRIES_PER_SNAPSHOT);
+    if (running) {
+      ledger.networks.isolate("l2");
+    } else {
+      ledger.stop("l2");
+    }
+    for (String lost : List.of("l0", "l1")) {
+      ledger.stop(lost);
+      ledger.wipe(lost);
+    }
+    List.of("l0", "l1").forEach(ledger::start);
+    TestLedger.await(() -> ledger.admin.statuses().size() == 2);
+    rebuild(0);
+    ledger.write(2);
+    long version = ledger.read().version();
+    if (running) {
+      ledger.networks.heal();
+    } else {
+      ledger.start("l2");
+    }
+
+    TestLedger.await(
+        () ->
+            ledger.admin.statuses().stream()
+                    .filter(member -> member.confirmed() && member.version() == version)
+                    .count()
+                == 3);
+    ledger.stop(ledger.leader());
+    ledger.write(1);
+    assertEquals(3, ledger.written());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderDoesNotFollowALedgerThatGaveItsVersionsOutAgain(boolean relayed) throws IOException {
+    ledger = new TestLedger(root, 1);
+    Relay.start(ledger.networks.start("relay"), ledger.names, new RelayTree(List.of("relay")));
+    LedgerClient reader =
+        RemoteLedger.connect(
+            ledger.networks.start("g"), ledger.names, relayed ? List.of("relay") : List.of());
+    ledger.stop("l0");
+    ledger.copy("l0", "old");
+    ledger.start("l0");
+    ledger.awaitReady();
+    Fiber.await(
+        ledger.client.submit(new Command.Amend(Writes.id(0), new Change.Setting("lost", "set"))));
+    assertEquals("set", Fiber.await(reader.snapshot()).settings().get("lost"));
+    ledger.stop("l0");
+    ledger.copy("old", "l0");
+    ledger.start("l0");
+    ledger.awaitReady();
+    Relay.start(ledger.networks.start("relay"), ledger.names, new RelayTree(List.of("relay")));
+    ledger.write(5);
+
+    assertThrows(HindsightException.class, () -> Fiber.await(reader.snapshot()));
+    ledger.awaitState("l0", "a rebuild");
+    rebuild(0);
+    assertEquals(ledger.read().settings(), Fiber.await(reader.snapshot()).settings());
   }
 
   @Test
@@ -245,7 +311,7 @@ class LedgerFaultsTest {
             .contains("not restored"));
     rebuild(0);
     assertEquals(500, ledger.client.snapshot().join().lastCommit(0));
-    assertEquals(2 * TestLedger.ENTRIES_PER_SNAPSHOT, ledger.read().settings().size());
+    assertEquals(2 * TestLedger.ENTRIES_PER_SNAPSHOT, ledger.written());
   }
 
   @Test
@@ -307,8 +373,7 @@ class LedgerFaultsTest {
         List.of(new LedgerAdmin.ReplicaReport(0, 500, List.of(), Set.of(), List.of())),
         contents,
         List.of(),
-        Set.of());
-
+        renewal());
     assertTrue(ledger.read().summary().predicates().containsAll(predicates));
   }
 
@@ -318,7 +383,11 @@ class LedgerFaultsTest {
         List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of(), List.of())),
         CommitRecord.builder(),
         List.of(),
-        Set.of());
+        renewal());
+  }
+
+  private Command.Renewal renewal() {
+    return new Command.Renewal(ledger.admin.markAfter(500), Map.of(), List.of());
   }
 
   @Test
@@ -328,7 +397,7 @@ class LedgerFaultsTest {
     ledger.stop("l0");
     ledger.start("l0");
     ledger.awaitReady();
-    assertEquals(5, ledger.read().version());
+    assertEquals(5, ledger.written());
 
     ledger.write(TestLedger.ENTRIES_PER_SNAPSHOT);
     ledger.stop("l0");

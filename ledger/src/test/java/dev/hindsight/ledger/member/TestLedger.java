@@ -117,7 +117,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-3"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-4"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();
@@ -142,6 +142,11 @@ public final class TestLedger implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       Fiber.await(client.amend(new Change.Setting(Writes.id(0).toString(), "set")));
     }
+  }
+
+  /** How many of those a new client finds. */
+  public long written() {
+    return read().settings().values().stream().filter("set"::equals).count();
   }
 
   /** As a client that has never seen the ledger finds it. */

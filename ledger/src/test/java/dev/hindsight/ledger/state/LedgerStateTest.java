@@ -24,6 +24,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
@@ -366,13 +367,14 @@ class LedgerStateTest {
                 .load(1, iri("p"), Namespaces.ANY, Namespaces.ANY, Counts.NONE)
                 .build(lost),
             List.of(new Change.Setting("new", "set")),
-            List.of());
+            List.of(),
+            null);
     state.execute(new Command.Amend(Writes.id(0), new Change.Setting("old", "set")));
     assertEquals(Map.of("old", "set"), state.catalog().settings());
     state.execute(restore);
     state.execute(restore);
 
-    assertEquals(7 + LedgerState.RESTORE_GAP, version());
+    assertEquals(7 + Eras.GAP, version());
     assertEquals(Map.of("new", "set"), state.catalog().settings());
     assertEquals(7, state.catalog().lastCommit(0));
     assertEquals(2, state.catalog().home(new Store(2, "added").graph()));

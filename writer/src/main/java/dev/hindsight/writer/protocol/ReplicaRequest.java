@@ -3,6 +3,7 @@ package dev.hindsight.writer.protocol;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,18 @@ public sealed interface ReplicaRequest {
   record Confirm(long version, boolean patient) implements ReplicaRequest {}
 
   /**
-   * Asks a node how far its shards have got, for a ledger that has started cold. The shard's id is
+   * Asks a node for its {@link Testimony}, once its dossier reaches a version. The shard's id is
    * ignored.
    */
-  record Testify() implements ReplicaRequest {}
+  record Testify(long leastFact) implements ReplicaRequest {}
+
+  /**
+   * Has a node sync the mark at which a ledger is about to be rebuilt. The shard's id is ignored.
+   */
+  record Note(Mark mark) implements ReplicaRequest {}
+
+  /** Asks a node for the {@link Dossier} that it keeps. The shard's id is ignored. */
+  record ReadDossier() implements ReplicaRequest {}
 
   /**
    * A hint that a write has committed. It has no reply.
@@ -120,7 +129,9 @@ public sealed interface ReplicaRequest {
     Encoder out = new Encoder(256).number(shard);
     switch (this) {
       case Confirm(long version, boolean patient) -> out.number(11).number(version).bool(patient);
-      case Testify _ -> out.number(12);
+      case Testify(long leastFact) -> out.number(12).number(leastFact);
+      case Note(Mark mark) -> mark.encode(out.number(40));
+      case ReadDossier _ -> out.number(41);
       case Stage(WriteId id, WritePart batch, long buildsOn, boolean patient) -> {
         id.encode(out.number(0));
         batch.encode(out);
@@ -188,7 +199,9 @@ public sealed interface ReplicaRequest {
                   .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
               in.list(Stray::decode));
       case 11 -> new Confirm(in.number(), in.bool());
-      case 12 -> new Testify();
+      case 12 -> new Testify(in.number());
+      case 40 -> new Note(Mark.decode(in));
+      case 41 -> new ReadDossier();
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

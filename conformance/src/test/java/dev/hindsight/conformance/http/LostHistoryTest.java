@@ -1,0 +1,263 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.conformance.TestFolders;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was acknowledged outlives the ledger's folder, even if no shard's data shows it. */
+@Timeout(240)
+class LostHistoryTest {
+  private static final String ALL = "SELECT ?o { ?s <urn:p> ?o } ORDER BY ?o";
+  private static final List<String> HUB = List.of("hub");
+
+  @TempDir Path folder;
+
+  private void loseLedger() throws IOException {
+    Folders.delete(folder.resolve("ledger"));
+  }
+
+  private void saveLedger() throws IOException {
+    TestFolders.copy(folder.resolve("ledger"), folder.resolve("old"));
+  }
+
+  private void putLedgerBack() throws IOException {
+    loseLedger();
+    Files.move(folder.resolve("old"), folder.resolve("ledger"));
+  }
+
+  private static LedgerAdmin admin(SmallCluster cluster) {
+    return new LedgerAdmin(cluster.networks.start("admin"), HUB);
+  }
+
+  /** Whether the ledger asks for a rebuild, rather than serve. */
+  private static boolean asksForRebuild(SmallCluster cluster) {
+    LedgerAdmin admin = admin(cluster);
+    SmallCluster.await(
+        () ->
+            admin.statuses().stream()
+                .anyMatch(member -> member.confirmed() || member.state().contains("a rebuild")));
+    return !admin.statuses().getFirst().confirmed();
+  }
+
+  private static void rebuild(SmallCluster cluster, Layout known) {
+    LedgerRebuild.run(
+        cluster.networks.start("rebuilder"), HUB, known, LedgerRebuild.Absent.NONE, List.of());
+  }
+
+  private static void rebuild(SmallCluster cluster) {
+    rebuild(cluster, SmallCluster.LAYOUT);
+  }
+
+  private static Catalog catalog(SmallCluster cluster) {
+    return cluster.ledger().snapshot().join();
+  }
+
+  private static void amend(LedgerClient ledger, LayoutChange change) {
+    SmallCluster.await(() -> ledger.amend(change).handle((_, failure) -> failure == null).join());
+  }
+
+  private static void update(Client client, String store, String text) {
+    client.send("POST", "/update?store=" + store, "application/sparql-update", text).ok();
+  }
+
+  @Test
+  void homesWithoutQuadsAndClaimsOutliveARebuild() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      update(client, "b", "CREATE GRAPH <urn:created>");
+      client.send("POST", "/claim?store=b&prefix=urn:patient:").ok();
+      update(client, "b", "INSERT DATA { GRAPH <urn:emptied> { <urn:s> <urn:p> 2 } }");
+      client.update("CLEAR GRAPH <urn:emptied>").ok();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      rebuild(cluster);
+      Catalog catalog = catalog(cluster);
+      assertEquals(
+          List.of(1, 1, 1),
+          Stream.of("urn:created", "urn:patient:9", "urn:emptied")
+              .map(Term::iri)
+              .map(catalog::home)
+              .toList());
+    }
+  }
+
+  @Test
+  void aRebuildKnowsWhenAStoreWasDropped() throws Exception {
+    long dropped;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 1 } }").ok();
+      LedgerClient ledger = cluster.ledger();
+      dropped = ledger.amend(new LayoutChange.DropStore("b")).join();
+      ledger.amend(new LayoutChange.AddStore("b", List.of(List.of("b")))).join();
+      SmallCluster.await(() -> Files.exists(folder.resolve("b/shard-4")));
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      rebuild(cluster);
+      assertEquals(dropped, catalog(cluster).lastCommit(2));
+    }
+  }
+
+  @Test
+  void aSecondRebuildSkipsPastTheFirst() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    }
+    long last = 0;
+    for (int round = 0; round < 2; round++) {
+      loseLedger();
+      try (SmallCluster cluster = new SmallCluster(folder)) {
+        rebuild(cluster);
+        long resumed = catalog(cluster).version();
+        assertTrue(resumed >= last + 1_000_000_000, resumed + " after " + last);
+        last = resumed;
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aSettingIsWitnessedByWhicheverStoreIsUp(String up) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      saveLedger();
+      cluster.networks.isolate(up.equals("a") ? "b" : "a");
+      cluster.ledger().amend(new Change.Setting("withdrawn", "yes")).join();
+    }
+    putLedgerBack();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertTrue(asksForRebuild(cluster));
+    }
+  }
+
+  @Test
+  void aSettingThatNoStoreCouldNoteIsNotAcknowledged() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway();
+      List.of("a", "b").forEach(cluster.networks::stop);
+      CompletableFuture<Long> set = cluster.ledger().amend(new Change.Setting("withdrawn", "yes"));
+      assertEquals(
+          ErrorCode.WRITE_OUTCOME_UNKNOWN,
+          assertThrows(HindsightException.class, () -> Fiber.await(set)).code());
+      assertEquals("yes", catalog(cluster).settings().get("withdrawn"));
+    }
+  }
+
+  @Test
+  void aRevokedRootTokenStaysSoThroughARebuild() throws Exception {
+    Change.Setting revoked = new Change.Setting("revoked-root/v1/hash", "revoked");
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      cluster.ledger().amend(revoked).join();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      LedgerRebuild.run(
+          cluster.networks.start("rebuilder"),
+          HUB,
+          SmallCluster.LAYOUT,
+          LedgerRebuild.Absent.NONE,
+          List.of(new Change.Setting("new", "set")));
+      assertEquals(revoked.value(), catalog(cluster).settings().get(revoked.key()));
+    }
+  }
+
+  @Test
+  void aRebuildDoesNotNeedANodeThatLeftAfterASplit() throws Exception {
+    Layout known;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      LedgerClient ledger = cluster.ledger();
+      amend(ledger, new LayoutChange.SplitShard(0));
+      for (int shard : List.of(1, 4, 5)) {
+        amend(ledger, new LayoutChange.AddFollower(shard, "b"));
+        amend(ledger, new LayoutChange.AddVoter(shard, "b"));
+        amend(ledger, new LayoutChange.DropNode(shard, "a"));
+      }
+      known = ledger.snapshot().join().layout();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("b"))) {
+      rebuild(cluster, known);
+      assertEquals(List.of("1"), cluster.gateway().rows(ALL));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaivedStoreIsNeitherSkippedNorWrittenUntilItHasConfirmedTheLedger(boolean old)
+      throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.update("INSERT DATA { <urn:s> <urn:q> 0; <urn:p> 1 }").ok();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      saveLedger();
+      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 2 } }").ok();
+    }
+    if (old) {
+      putLedgerBack();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      admin(cluster).override(Set.of("b"));
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
+      assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
+      assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
+      client.update("INSERT DATA { <urn:s> <urn:p> 3 }").ok();
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      if (old) {
+        LedgerAdmin admin = admin(cluster);
+        SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+        rebuild(cluster);
+      }
+      Client client = cluster.gateway();
+      SmallCluster.await(() -> client.query(ALL).status() == 200);
+      client.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:p> 4 } }").ok();
+      assertEquals(List.of("1", "2", "3", "4"), client.rows(ALL));
+    }
+  }
+
+  @Test
+  void aLedgerThatTheReplicasHaveNotConfirmedTellsThemOfNoFloor() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      assertTrue(asksForRebuild(cluster));
+      assertThrows(
+          HindsightException.class, () -> Fiber.await(cluster.ledger().commits(2, 0, 0, 0)));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One triple pattern of a shape, as far as it says which shards a query may read.
+ *
+ * @param graph null for the default graph
+ */
+record Reach(Operand subject, Operand predicate, @Nullable Operand graph) {
+  private static final Operand ANY = new Operand.Variable(0);
+
+  static List<Reach> of(Shape shape) {
+    Set<Reach> all = new LinkedHashSet<>();
+    collect(shape.root(), null, all);
+    return List.copyOf(all);
+  }
+
+  private static void collect(Algebra pattern, @Nullable Operand graph, Set<Reach> into) {
+    switch (pattern) {
+      case Algebra.Triple triple ->
+          into.add(new Reach(triple.subject(), triple.predicate(), graph));
+      case Algebra.Closure closure -> {
+        collect(closure.step(), graph, into);
+        if (closure.reflexive()
+            && closure.subject() instanceof Operand.Variable
+            && closure.object() instanceof Operand.Variable) {
+          into.add(new Reach(ANY, ANY, graph));
+        }
+      }
+      case Algebra.Graph(Operand name, Algebra input) -> {
+        Set<Reach> inside = new LinkedHashSet<>();
+        collect(input, name, inside);
+        // With no pattern, it asks which graphs there are.
+        into.addAll(inside.isEmpty() ? Set.of(new Reach(ANY, ANY, name)) : inside);
+      }
+      default -> pattern.operands().forEach(operand -> collect(operand, graph, into));
+    }
+    pattern.expressions().forEach(expression -> collect(expression, graph, into));
+  }
+
+  private static void collect(Expression expression, @Nullable Operand graph, Set<Reach> into) {
+    if (expression instanceof Expression.Exists(Algebra pattern)) {
+      collect(pattern, graph, into);
+    } else if (expression instanceof Expression.Call call) {
+      call.arguments().forEach(argument -> collect(argument, graph, into));
+    }
+  }
+
+  /**
+   * The mask of the stores that hold its graphs.
+   *
+   * @param unknown those that may hold graphs of which the catalog knows nothing
+   */
+  long stores(Query query, long unknown) {
+    Term named = graph == null ? null : term(graph, query);
+    List<Term> graphs =
+        named != null
+            ? List.of(named)
+            : graph == null ? query.dataset().defaultGraphs() : query.dataset().namedGraphs();
+    if (graphs == null) {
+      return query.stores() & query.catalog().layout().allStores();
+    }
+    long stores = 0;
+    for (Term each : graphs) {
+      int home = query.catalog().home(each);
+      stores |= home < 0 ? unknown : 1L << home;
+    }
+    return query.stores() & stores;
+  }
+
+  /** Null for a variable. */
+  static @Nullable Term term(Operand place, Query query) {
+    return switch (place) {
+      case Operand.Constant(Term term) -> term;
+      case Operand.Parameter(int index) -> query.parameters()[index];
+      case Operand.Variable _ -> null;
+    };
+  }
+}

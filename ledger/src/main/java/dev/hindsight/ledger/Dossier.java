@@ -1,0 +1,167 @@
+package dev.hindsight.ledger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the ledger knows and no shard's data shows. Every replica node keeps one, for a roll call or
+ * a rebuild.
+ *
+ * @param mark of the last <i>fact</i>: a change that leaves no trace in a shard's commits
+ * @param drops by shard, the version that dropped it
+ * @param lasting the settings that outlive a rebuild
+ * @param allHomes an encoded record with the home of every graph, or no bytes if those that the
+ *     node has are brought up to date by {@code moreHomes}
+ * @param moreHomes encoded records, oldest first
+ * @param proofs null unless they were asked for
+ */
+public record Dossier(
+    Mark mark,
+    Layout layout,
+    Map<Integer, Long> drops,
+    List<Change.Setting> lasting,
+    byte[] allHomes,
+    List<byte[]> moreHomes,
+    @Nullable Proofs proofs) {
+  public static final Dossier EMPTY =
+      new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null);
+
+  /** Settings with such keys outlive a rebuild, which ends all others. */
+  public static final String LASTING_PREFIX = "revoked-root/";
+
+  /**
+   * What a node asks a member.
+   *
+   * @param homesThrough the mark of the homes that the node has, or {@link Mark#NONE} for all
+   * @param leastVersion a member that has not applied it leaves the answer to another
+   */
+  public record Request(
+      String node, Testimony testimony, Mark homesThrough, long leastVersion, boolean proofs) {
+    public Encoder encode(Encoder out) {
+      return homesThrough
+          .encode(testimony.encode(out.string(node)))
+          .number(leastVersion)
+          .bool(proofs);
+    }
+
+    public static Request decode(Decoder in) {
+      return new Request(
+          in.string(), Testimony.decode(in), Mark.decode(in), in.number(), in.bool());
+    }
+  }
+
+  /**
+   * The commits that some shard had yet to confirm at a version. The logs that prove them may go,
+   * by a split, a drain or a repair, before that shard is back.
+   *
+   * @param carried the batches of those that were not staged
+   */
+  public record Proofs(long version, List<ShardCommits.Link> links, Map<WriteId, byte[]> carried) {
+    public static final Proofs NONE = new Proofs(0, List.of(), Map.of());
+
+    public Encoder encode(Encoder out) {
+      return out.number(version)
+          .list(
+              links,
+              (_, link) -> link.id().encode(out.number(link.version()).number(link.previous())))
+          .list(
+              carried.entrySet(), (_, write) -> write.getKey().encode(out.bytes(write.getValue())));
+    }
+
+    public static Proofs decode(Decoder in) {
+      Proofs proofs =
+          new Proofs(
+              in.number(),
+              in.list(_ -> new ShardCommits.Link(in.number(), in.number(), WriteId.decode(in))),
+              new HashMap<>());
+      for (int left = in.count(); left > 0; left--) {
+        byte[] batches = in.bytes();
+        proofs.carried.put(WriteId.decode(in), batches);
+      }
+      return proofs;
+    }
+  }
+
+  public Dossier with(byte[] all, List<byte[]> more, @Nullable Proofs others) {
+    return new Dossier(mark, layout, drops, lasting, all, more, others);
+  }
+
+  /** With all homes if {@code moreHomes} is null, which takes a while. */
+  public static Dossier of(
+      Catalog catalog, Mark mark, @Nullable List<byte[]> moreHomes, @Nullable Proofs proofs) {
+    return new Dossier(
+        mark,
+        catalog.layout(),
+        dropsIn(catalog),
+        catalog.settings().entrySet().stream()
+            .filter(setting -> setting.getKey().startsWith(LASTING_PREFIX))
+            .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+            .toList(),
+        moreHomes == null ? encode(catalog.homes(), catalog.layout()) : new byte[0],
+        requireNonNullElse(moreHomes, List.of()),
+        proofs);
+  }
+
+  public static Map<Integer, Long> dropsIn(Catalog catalog) {
+    return catalog.layout().shards().stream()
+        .filter(Shard::isDropped)
+        .collect(Collectors.toMap(Shard::id, shard -> catalog.lastCommit(shard.id())));
+  }
+
+  private static byte[] encode(GraphHomes homes, Layout layout) {
+    Encoder out = new Encoder();
+    CommitRecord.builder()
+        .surveyed(layout.stores().stream().map(Store::id).collect(Collectors.toSet()), homes)
+        .build(new WriteId(0, 0, 0))
+        .encode(out);
+    return out.toBytes();
+  }
+
+  /** Null unless it has all homes. */
+  public @Nullable GraphHomes homes() {
+    if (allHomes.length == 0) {
+      return null;
+    }
+    Catalog catalog = Catalog.of(layout).apply(CommitRecord.decode(new Decoder(allHomes)));
+    for (byte[] more : moreHomes) {
+      catalog = catalog.apply(CommitRecord.decode(new Decoder(more)));
+    }
+    return catalog.homes();
+  }
+
+  public Encoder encode(Encoder out) {
+    layout.encode(mark.encode(out));
+    ByShard.encode(out, drops)
+        .list(lasting, (_, setting) -> out.string(setting.key()).string(setting.value()))
+        .bytes(allHomes)
+        .list(moreHomes, Encoder::bytes)
+        .bool(proofs != null);
+    return proofs == null ? out : proofs.encode(out);
+  }
+
+  public static Dossier decode(Decoder in) {
+    return new Dossier(
+        Mark.decode(in),
+        Layout.decode(in),
+        ByShard.decode(in),
+        in.list(_ -> new Change.Setting(in.string(), in.string())),
+        in.bytes(),
+        in.list(Decoder::bytes),
+        in.bool() ? Proofs.decode(in) : null);
+  }
+}

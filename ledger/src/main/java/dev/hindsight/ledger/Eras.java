@@ -1,0 +1,111 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The identity of a ledger's history. Whenever commits may have been lost, at a cold start or by an
+ * operator's command, an era with a random name begins. So two histories share no name past the
+ * point where they part. It is a setting of the catalog. Immutable.
+ */
+public final class Eras {
+  /** An operator's command skips this many versions, past any that were lost unseen. */
+  public static final long GAP = 1_000_000_000;
+
+  private static final String KEY = "eras/v1";
+  private static final int REMEMBERED = 256;
+
+  /** {@code after} is the last version of the era before. */
+  private record Era(long name, long after) {}
+
+  private static volatile Eras lastParsed = new Eras("");
+
+  private final String text;
+  private final List<Era> eras = new ArrayList<>();
+
+  private Eras(String text) {
+    this.text = text;
+    for (Decoder in = new Decoder(Base64.getDecoder().decode(text)); in.hasMore(); ) {
+      eras.add(new Era(in.fixed(), in.number()));
+    }
+  }
+
+  public static Eras of(Catalog catalog) {
+    return parse(catalog.settings().getOrDefault(KEY, ""));
+  }
+
+  /** Reads what {@link #toString} gives. */
+  public static Eras parse(String text) {
+    Eras known = lastParsed;
+    if (!known.text.equals(text)) {
+      known = new Eras(text);
+      lastParsed = known;
+    }
+    return known;
+  }
+
+  /**
+   * A history that has no quarrel with anything up to a version: a rebuild has weighed all that.
+   */
+  public static Eras anew(long name, long after) {
+    return new Eras("").then(name, after);
+  }
+
+  public Eras then(long name, long after) {
+    Encoder out = new Encoder();
+    Stream.concat(
+            eras.stream().skip(Math.max(0, eras.size() + 1 - REMEMBERED)),
+            Stream.of(new Era(name, after)))
+        .forEach(era -> out.fixed(era.name).number(era.after));
+    return new Eras(Base64.getEncoder().encodeToString(out.toBytes()));
+  }
+
+  public Change.Setting asSetting() {
+    return new Change.Setting(KEY, text);
+  }
+
+  public boolean isEmpty() {
+    return eras.isEmpty();
+  }
+
+  /** How many are remembered. Each but the first took a version. */
+  public int count() {
+    return eras.size();
+  }
+
+  public long current() {
+    return eras.isEmpty() ? 0 : eras.getLast().name;
+  }
+
+  public boolean lists(long name) {
+    return name == current() || eras.stream().anyMatch(era -> era.name == name);
+  }
+
+  /** Whether a version lies before every era that is still known. */
+  public boolean isBygone(long version) {
+    return !eras.isEmpty() && version <= eras.getFirst().after;
+  }
+
+  /** Whether this history, which has reached a version, leads through a mark. */
+  public boolean includes(Mark mark, long reached) {
+    long end = reached;
+    for (Era era : eras.reversed()) {
+      if (era.name == mark.era()) {
+        return mark.version() <= end;
+      }
+      end = era.after;
+    }
+    return mark.version() <= end;
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+}

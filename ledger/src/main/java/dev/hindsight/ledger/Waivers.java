@@ -1,0 +1,42 @@
+package dev.hindsight.ledger;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Store;
+
+/**
+ * The shards that the ledger went on without hearing from. The catalog may lack their last commits,
+ * so it proves nothing about their stores, which are neither read nor written until they confirm
+ * it.
+ */
+public final class Waivers {
+  private static final String KEY = "waived/v1/";
+
+  private Waivers() {}
+
+  /** The mask of the waived stores. One that has been dropped since is not among them. */
+  public static long in(Catalog catalog) {
+    long stores = 0;
+    for (Store store : catalog.layout().liveStores()) {
+      if (firstShard(catalog, store.id()).equals(catalog.settings().get(KEY + store.id()))) {
+        stores |= store.mask();
+      }
+    }
+    return stores;
+  }
+
+  public static Change.Setting setting(Catalog catalog, int store, boolean waived) {
+    return new Change.Setting(KEY + store, waived ? firstShard(catalog, store) : "");
+  }
+
+  /** It tells a store from a later one of the same name. */
+  private static String firstShard(Catalog catalog, int store) {
+    return Integer.toString(catalog.layout().shardsOf(store).getFirst().id());
+  }
+
+  public static String explain(Store store) {
+    return ("store %1$s is unreachable: it was waived, and may hold writes that the ledger lacks;"
+            + " start its replicas, or run 'cluster drop-store %1$s' if it is gone")
+        .formatted(store.name());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Encoder;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that no shard's commits show: homes, claims, the layout, settings, eras, and writes
+ * with no shard. Replica nodes note them in a {@link Dossier} before they are acknowledged.
+ *
+ * <p>Only the last one's version is stored. The recent ones are kept in memory, so that a node need
+ * not be sent every home for each new one.
+ */
+final class Facts {
+  /** Only speed rests on these settings, and they change often. */
+  private static final List<String> PASSING = List.of("right-of-way", "placement/");
+
+  private static final int MOST_KEPT = 16_384;
+  private static final long MOST_BYTES = 16 << 20;
+  private static final byte[] NO_HOMES = {};
+
+  private final TreeMap<Long, byte[]> homesByVersion = new TreeMap<>();
+  private long forgottenThrough;
+  private long last;
+  private long bytes;
+
+  /** Of those up to this one, nothing more is known. */
+  Facts(long last) {
+    this.last = last;
+    forgottenThrough = last;
+  }
+
+  long last() {
+    return last;
+  }
+
+  /** Notes a change if it is a fact. */
+  void weigh(Change change, Catalog before, Catalog after) {
+    if (change instanceof CommitRecord record && after.homes() != before.homes()) {
+      Encoder out = new Encoder();
+      new CommitRecord(record.id(), new int[0], record.graphs(), List.of(), 0).encode(out);
+      add(after.version(), out.toBytes());
+    } else if (switch (change) {
+      case CommitRecord record -> record.shards().length == 0;
+      case Change.Setting setting -> PASSING.stream().noneMatch(setting.key()::startsWith);
+      case LayoutChange _ -> true;
+    }) {
+      add(after.version(), NO_HOMES);
+    }
+  }
+
+  private void add(long version, byte[] homes) {
+    last = version;
+    while (homesByVersion.size() >= MOST_KEPT || bytes > MOST_BYTES) {
+      forgottenThrough = homesByVersion.firstKey();
+      bytes -= homesByVersion.pollFirstEntry().getValue().length;
+    }
+    homesByVersion.put(version, homes);
+    bytes += homes.length;
+  }
+
+  boolean mayInclude(long version) {
+    return version <= forgottenThrough || homesByVersion.containsKey(version);
+  }
+
+  /** The records that changed homes after a version, or null if they are forgotten. */
+  @Nullable List<byte[]> homesAfter(long version) {
+    return version < forgottenThrough
+        ? null
+        : homesByVersion.tailMap(version, false).values().stream()
+            .filter(homes -> homes.length > 0)
+            .toList();
+  }
+}
