@@ -15,6 +15,7 @@ public final class Catalog {
 
   private static final String HISTORY = "history/v1";
   private static final String EMPTIED = "emptied/v1/";
+  private static final String TIDY = "tidy/v1/";
 
   private final long version;
   private final Layout layout;
@@ -85,6 +86,11 @@ public final class Catalog {
   /** Whether any store has been emptied so since a version. Graphs may then have other homes. */
   public boolean wasEmptiedAfter(long earlier) {
     return layout.stores().stream().anyMatch(store -> emptiedVersion(store.id()) > earlier);
+  }
+
+  /** Whether release 0.2.0 emptied a store, which could leave it quads of graphs with no home. */
+  public boolean mayHoldStrays(int store) {
+    return emptiedVersion(store) > 0 && !settings.containsKey(TIDY + store);
   }
 
   /** Whether a record relies on a claim, home or drop that has ended since its write began. */
@@ -198,6 +204,8 @@ public final class Catalog {
     for (CommitRecord.GraphHome home : record.graphs()) {
       if (home.graph().equals(CommitRecord.GraphHome.EMPTIED)) {
         newSettings = newSettings.plus(EMPTIED + home.store(), Long.toString(version + 1));
+      } else if (home.graph().equals(CommitRecord.GraphHome.TIDY)) {
+        newSettings = newSettings.plus(TIDY + home.store(), "true");
       }
     }
     Summary newSummary = summary;

@@ -53,6 +53,9 @@ public record CommitRecord(
     /** It was taken to be dropped, so its graphs need no clearing. */
     static final Term DROPPED = Term.of(TermKind.INTEGER, "1");
 
+    /** Each of its quads is now in a graph whose home it is. */
+    static final Term TIDY = Term.of(TermKind.INTEGER, "2");
+
     static GraphHome of(GraphHomes.Claim claim) {
       return new GraphHome(Term.string(claim.prefix().toString()), claim.store());
     }
@@ -61,7 +64,7 @@ public record CommitRecord(
       return graph.kind() == TermKind.IRI || graph.kind() == TermKind.BLANK;
     }
 
-    boolean isClaim() {
+    public boolean isClaim() {
       return graph.kind() == TermKind.STRING;
     }
 
@@ -126,6 +129,11 @@ public record CommitRecord(
   public boolean isVague() {
     return wholeStores != 0
         && effects.stream().anyMatch(effect -> effect.predicate.equals(UNLISTED));
+  }
+
+  /** Whether it says whose homes it relied on, as none of release 0.2.0 does. */
+  public boolean reliesOnHomes() {
+    return graphs.stream().anyMatch(home -> home.graph.equals(GraphHome.RELIED_ON));
   }
 
   public static CommitRecordBuilder builder() {

@@ -119,6 +119,12 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  /** Notes that a store no longer {@linkplain Catalog#mayHoldStrays may hold strays}. */
+  public CommitRecordBuilder tidy(int store) {
+    graphs.add(new GraphHome(GraphHome.TIDY, store));
+    return this;
+  }
+
   /** Notes that every graph of a store is cleared, without naming them. */
   public CommitRecordBuilder empty(int store) {
     graphs.add(new GraphHome(GraphHome.EMPTIED, store));

@@ -28,6 +28,38 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
    */
   public static final Entry GRAPH_NAMES = new Entry(1, 1, 1, ANY);
 
+  /** No predicate has these hashes. They mark the entries that say something of a store. */
+  private static final long HOME = 2;
+
+  private static final long NAMES = 3;
+
+  /** Goes with every read of one graph: the store that it lived in, or {@link GraphHomes#NONE}. */
+  public static Entry ofGraphIn(int home) {
+    return new Entry(HOME, ANY, ANY, home);
+  }
+
+  /** Like {@link #GRAPH_NAMES}, for one store's. */
+  public static Entry graphNamesOf(int store) {
+    return new Entry(NAMES, ANY, ANY, store);
+  }
+
+  /** Each that {@link #ofGraphIn} was given. */
+  public int[] homes() {
+    return marked(HOME);
+  }
+
+  /** Each that {@link #graphNamesOf} was given. */
+  public int[] listedStores() {
+    return marked(NAMES);
+  }
+
+  private int[] marked(long mark) {
+    return entries.stream()
+        .filter(entry -> entry.predicate == mark)
+        .mapToInt(entry -> (int) entry.graph)
+        .toArray();
+  }
+
   public ReadSet(long version, List<Entry> entries) {
     this(version, entries, ALL_STORES);
   }
@@ -38,6 +70,11 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
     public static Entry of(
         @Nullable Term subject, @Nullable Term predicate, @Nullable Term object) {
       return new Entry(hash(predicate), hash(subject), hash(object), ANY);
+    }
+
+    /** Whether it only says something of a store. */
+    public boolean isMark() {
+      return predicate == HOME || predicate == NAMES;
     }
 
     /** The same in one graph, or in any for null. */
@@ -59,7 +96,11 @@ public record ReadSet(long version, List<Entry> entries, long stores) {
   public Predicate<CommitRecord> overlap() {
     Set<Entry> exact = new HashSet<>(entries);
     Set<Entry> wide = entries.stream().map(Entry::widened).collect(Collectors.toSet());
-    Set<Long> graphs = entries.stream().map(Entry::graph).collect(Collectors.toSet());
+    Set<Long> graphs =
+        entries.stream()
+            .filter(entry -> !entry.isMark())
+            .map(Entry::graph)
+            .collect(Collectors.toSet());
     return record ->
         record.isVague()
             ? !entries.isEmpty()

@@ -138,15 +138,18 @@ final class DataFolders implements AutoCloseable {
     return inRange ? view : new RangeView(view, shard);
   }
 
-  Loans.Offer lend(Loans loans, long leastVersion) throws IOException {
+  ShardOffer lend(Loans loans, long leastVersion, KeptStates kept) throws IOException {
     Data data = current;
-    return loans.lend(data.store, leastVersion, data.isInRange());
+    boolean inRange = data.isInRange();
+    return ShardOffer.lend(loans, loans.pin(data.store, leastVersion), inRange, kept);
   }
 
   /** See {@link ShardDisk#copy}. */
-  void copy(PeerFiles peers, String node, int source, long leastVersion) throws IOException {
-    Loans.Offer offer =
-        Loans.Offer.decode(peers.ask(node, source, new ReplicaRequest.Borrow(leastVersion)));
+  void copy(PeerFiles peers, String node, int source, long leastVersion, KeptStates kept)
+      throws IOException {
+    ShardOffer whole =
+        ShardOffer.decode(peers.ask(node, source, new ReplicaRequest.Borrow(leastVersion)));
+    Loans.Offer offer = whole.loan();
     LOG.info(
         "shard {} copies shard {} at version {} from {}",
         shard.id(),
@@ -156,24 +159,19 @@ final class DataFolders implements AutoCloseable {
     Path incoming = folder.resolve(INCOMING);
     try {
       Files.createDirectory(incoming);
-      for (int i = 0; i < offer.files().size(); i++) {
-        int index = i;
-        Loans.Item file = offer.files().get(index);
-        Path target = incoming.resolve(file.name());
-        if (peers.isSelf(node)) {
-          Files.createLink(target, Path.of(file.path()));
-        } else {
-          peers.download(
-              node,
-              source,
-              offset -> new ReplicaRequest.ReadCheckpoint(offer.loan(), index, offset),
-              file.length(),
-              target);
-        }
+      BorrowedFiles files = new BorrowedFiles(peers, node, source, offer);
+      for (int file = 0; file < whole.dataFiles(); file++) {
+        Path target = incoming.resolve(offer.files().get(file).name());
+        files.fetch(target, file);
+        files.found(file, target);
       }
       ShardStore.install(incoming, offer.manifest());
       if (source == shard.id() && shard.parent() != Shard.NO_PARENT && offer.inRange()) {
         Files.createFile(incoming.resolve(IN_RANGE));
+      }
+      // Before this replica serves, since the lender's may be deleted as soon as it does.
+      for (KeptStates.Lent state : whole.kept()) {
+        kept.adopt(state, files);
       }
       adopt(incoming);
     } finally {

@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
@@ -10,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,6 +57,28 @@ final class KeptStates {
     }
   }
 
+  /**
+   * A state as a peer is told of it.
+   *
+   * @param keptMillis when it was first kept
+   * @param files the place of each among the loan's files, by name
+   */
+  record Lent(long from, long to, long keptMillis, Map<String, Integer> files) {
+    void encode(Encoder out) {
+      out.number(from).number(to).number(keptMillis);
+      out.list(files.entrySet(), (_, file) -> out.string(file.getKey()).number(file.getValue()));
+    }
+
+    static Lent decode(Decoder in) {
+      return new Lent(
+          in.number(),
+          in.number(),
+          in.number(),
+          in.list(_ -> Map.entry(new Loans.Item(in.string(), 0).name(), in.natural())).stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+  }
+
   private final Path folder;
   private boolean unsynced;
 
@@ -84,6 +109,57 @@ final class KeptStates {
   private static void link(List<Path> files, Path into) throws IOException {
     for (Path file : files) {
       Files.createLink(into.resolve(file.getFileName()), file);
+    }
+  }
+
+  /** Describes the states, the newest first, and adds to a loan's files those that it lacks. */
+  synchronized List<Lent> lend(List<Path> files) throws IOException {
+    Map<Object, Integer> places = new HashMap<>();
+    for (int place = 0; place < files.size(); place++) {
+      places.put(Files.getAttribute(files.get(place), "fileKey"), place);
+    }
+    List<Lent> lent = new ArrayList<>();
+    for (State state : states().reversed()) {
+      Map<String, Integer> own = new HashMap<>();
+      for (Path file : Folders.list(state.path)) {
+        int place = places.computeIfAbsent(Files.getAttribute(file, "fileKey"), _ -> files.size());
+        if (place == files.size()) {
+          files.add(file);
+        }
+        own.put(file.getFileName().toString(), place);
+      }
+      lent.add(
+          new Lent(state.from, state.to, Files.getLastModifiedTime(state.path).toMillis(), own));
+    }
+    return lent;
+  }
+
+  /** Takes over a peer's state, unless it is here. A failure only means that it is not kept. */
+  void adopt(Lent state, BorrowedFiles files) throws IOException {
+    Path draft = folder.resolve("incoming");
+    Path kept = folder.resolve(state.from + "-" + state.to);
+    try {
+      if (Files.exists(kept)) {
+        return;
+      }
+      Folders.delete(draft);
+      if (files.missingBytes(state.files.values())
+          > Folders.create(folder).toFile().getUsableSpace() / 2) {
+        throw new IOException("the disk has too little room");
+      }
+      Files.createDirectory(draft);
+      for (Map.Entry<String, Integer> file : state.files.entrySet()) {
+        files.fetch(draft.resolve(file.getKey()), file.getValue());
+        Folders.sync(draft.resolve(file.getKey()));
+      }
+      Files.setLastModifiedTime(draft, FileTime.fromMillis(state.keptMillis));
+      Folders.sync(draft);
+      Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(folder);
+      state.files.forEach((name, file) -> files.found(file, kept.resolve(name)));
+    } catch (IOException | UncheckedIOException | HindsightException failure) {
+      LOG.warn("A peer's state at version {} is not kept: {}", state.to, failure.getMessage());
+      Folders.delete(draft);
     }
   }
 

@@ -66,11 +66,12 @@ public final class Loans implements AutoCloseable {
 
   private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
 
-  Offer lend(ShardStore store, long leastVersion, boolean inRange) throws IOException {
+  /** A checkpoint to lend, if the store has reached a version and there is room for a loan. */
+  Checkpoint pin(ShardStore store, long leastVersion) {
     if (store.appliedVersion() < leastVersion || loans.size() >= MAX_LOANS) {
       throw new HindsightException(ErrorCode.NOT_READY, "that replica has no copy to give yet");
     }
-    return lend(store.checkpoint(), inRange);
+    return store.checkpoint();
   }
 
   /** Keeps a checkpoint open for as long as it is being read. */

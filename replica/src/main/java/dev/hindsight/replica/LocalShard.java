@@ -252,7 +252,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return Blocking.run(
         threads,
         () -> {
-          data.copy(peers, node, source, leastVersion);
+          data.copy(peers, node, source, leastVersion, kept);
           awaitsLoad = false;
         });
   }
@@ -270,7 +270,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   CompletableFuture<byte[]> lend(ReplicaRequest.Borrow request) {
-    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion()).encode());
+    return Blocking.call(threads, () -> data.lend(loans, request.leastVersion(), kept).encode());
   }
 
   CompletableFuture<byte[]> read(ReplicaRequest.ReadCheckpoint request) {

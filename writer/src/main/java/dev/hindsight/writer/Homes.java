@@ -17,6 +17,7 @@ final class Homes {
   private final Map<Term, Integer> assigned = new LinkedHashMap<>();
   private final int newGraphStore;
   private final boolean namesStore;
+  private final long yielding;
 
   /** Fails as {@code UNKNOWN_STORE} or {@code CONFLICT} if the catalog contradicts the write. */
   Homes(Catalog catalog, Write write) {
@@ -24,6 +25,7 @@ final class Homes {
     String name = write.stores().named();
     newGraphStore = name == null ? 0 : storeNamed(name);
     namesStore = name != null;
+    yielding = write.stores().yielding();
     write.homes().forEach(this::assign);
   }
 
@@ -32,7 +34,7 @@ final class Homes {
     int home = catalog.home(graph);
     if (home == NONE) {
       requireUnreserved(graph);
-    } else if (home != store) {
+    } else if (home != store && (yielding >>> home & 1) == 0) {
       throw elsewhere(graph, home, store, "");
     }
     assigned.put(graph, store);
@@ -58,8 +60,13 @@ final class Homes {
 
   /** The store that may hold quads of the graph, or {@link #NONE}. */
   int existing(Term graph) {
-    int home = catalog.home(graph);
-    return home == NONE ? assigned.getOrDefault(graph, NONE) : home;
+    Integer given = assigned.get(graph);
+    return given != null ? given : catalog.home(graph);
+  }
+
+  /** Whether the write takes a graph from another store. */
+  boolean moves(Term graph) {
+    return yielding != 0 && catalog.home(graph) != NONE && catalog.home(graph) != existing(graph);
   }
 
   /** The same for a graph that the write removes from, which must be of the store that it names. */

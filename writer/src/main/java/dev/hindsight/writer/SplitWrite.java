@@ -19,6 +19,7 @@ import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,8 @@ final class SplitWrite {
     homes = new Homes(catalog, write);
     stores = write.stores();
     homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
+    homes.assigned().keySet().stream().filter(homes::moves).forEach(this::move);
+    BitSet.valueOf(new long[] {stores.emptied() | stores.tidied()}).stream().forEach(record::tidy);
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
     long clearedStores = 0;
     boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
@@ -163,6 +166,17 @@ final class SplitWrite {
       record.claim(claim);
     }
     return store;
+  }
+
+  /**
+   * Takes a graph from its store. To the catalog that is an emptying, which keeps all its prefixes:
+   * nothing else lets a home change, and has serving copies built again.
+   */
+  private void move(Term graph) {
+    int from = catalog.home(graph);
+    layout.shardsOf(from).forEach(shard -> draft(shard).cleared.add(graph));
+    record.empty(from).surveyed(Set.of(from), GraphHomes.EMPTY);
+    catalog.homes().claims().stream().filter(claim -> claim.store() == from).forEach(record::claim);
   }
 
   private int allowed(int store) {

@@ -37,12 +37,16 @@ public record Write(
    * @param emptied the mask of those whose graphs are all cleared, without being named
    * @param bulk the mask of those in which the cleared graphs are large
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
+   * @param yielding the mask of those that give up, with all its quads, any graph that the write's
+   *     homes assign to another
+   * @param tidied the mask of those that the write leaves with no stray graph
    */
-  public record Stores(@Nullable String named, long emptied, long bulk, long allowed) {}
+  public record Stores(
+      @Nullable String named, long emptied, long bulk, long allowed, long yielding, long tidied) {}
 
   public static Write of(List<Term> clearedGraphs, List<Quad> deletes, List<Quad> inserts) {
     return new Write(
-        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1), null, "");
+        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1, 0, 0), null, "");
   }
 
   public long emptiedStores() {
@@ -50,19 +54,32 @@ public record Write(
   }
 
   public Write emptying(long mask) {
-    return with(new Stores(stores.named, mask, stores.bulk, stores.allowed));
+    return with(
+        new Stores(
+            stores.named, mask, stores.bulk, stores.allowed, stores.yielding, stores.tidied));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return with(new Stores(store, stores.emptied, stores.bulk, stores.allowed));
+    return with(
+        new Stores(
+            store, stores.emptied, stores.bulk, stores.allowed, stores.yielding, stores.tidied));
   }
 
   public Write bulkIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, mask, stores.allowed));
+    return with(
+        new Stores(
+            stores.named, stores.emptied, mask, stores.allowed, stores.yielding, stores.tidied));
   }
 
   public Write allowedIn(long mask) {
-    return with(new Stores(stores.named, stores.emptied, stores.bulk, mask));
+    return with(
+        new Stores(
+            stores.named, stores.emptied, stores.bulk, mask, stores.yielding, stores.tidied));
+  }
+
+  public Write repairing(long yielding, long tidied) {
+    return with(
+        new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, yielding, tidied));
   }
 
   private Write with(Stores other) {

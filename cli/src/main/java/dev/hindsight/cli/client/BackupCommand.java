@@ -7,12 +7,12 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
@@ -48,7 +48,9 @@ public final class BackupCommand implements Callable<Integer> {
           data, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Backup backup;
       try {
-        backup = saveWithRetries(client, data);
+        // Replicas give rows in different orders, so a broken export starts again, on a new
+        // version.
+        backup = withRetries("Starting again", () -> save(client, data));
       } catch (IOException | RuntimeException failure) {
         Files.deleteIfExists(data);
         throw failure;
@@ -64,24 +66,27 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Replicas give rows in different orders, so a broken export starts again, on a new version. */
-  private Backup saveWithRetries(GatewayClient client, Path data) throws IOException {
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  /** Repeats a step while the cluster, or a balancer before it, has a fault that may pass. */
+  private static <T> T withRetries(String notice, Step<T> step) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return save(client, data);
+        return step.run();
       } catch (HindsightException failure) {
-        int status = failure.code().httpStatus();
-        if (attempt == ATTEMPTS || (status != 429 && status != 503)) {
+        if (attempt == ATTEMPTS || !Set.of(429, 502, 503).contains(failure.code().httpStatus())) {
           throw failure;
         }
-        System.err.println("Starting again: " + failure.getMessage());
+        System.err.println(notice + ": " + failure.getMessage());
         Fiber.sleepNanos(FIRST_PAUSE_NANOS << attempt);
       }
     }
   }
 
   private Backup save(GatewayClient client, Path data) throws IOException {
-    Export body = new Export(client, store);
+    Export body = transfer(() -> new Export(client, store));
     try (body;
         Progress progress = new Progress();
         OutputStream out =
@@ -91,14 +96,16 @@ public final class BackupCommand implements Callable<Integer> {
               }
             }) {
       byte[] buffer = new byte[BUFFER_BYTES];
-      for (int count = read(body, buffer); count >= 0; count = read(body, buffer)) {
+      Step<Integer> read = () -> body.read(buffer);
+      for (int count = transfer(read); count >= 0; count = transfer(read)) {
         out.write(buffer, 0, count);
         progress.show(() -> "Saved %,.1f MB".formatted(data.toFile().length() / 1e6));
       }
     }
     // A later list covers every graph in the data, unless a store has left it or given up its
     // prefixes.
-    JsonNode listing = client.json(client.request("/stores"));
+    JsonNode listing =
+        withRetries("Asking again", () -> transfer(() -> client.json(client.request("/stores"))));
     Map<String, JsonNode> stores = Backup.stores(listing, store);
     if (store == null && listing.path("lastDrop").asLong() > body.version()) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was dropped during the backup");
@@ -110,9 +117,9 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */
-  private static int read(InputStream body, byte[] buffer) {
+  private static <T> T transfer(Step<T> step) {
     try {
-      return body.read(buffer);
+      return step.run();
     } catch (IOException failure) {
       throw new HindsightException(
           ErrorCode.STORE_UNREACHABLE, "the backup broke off: " + Usage.describe(failure), failure);

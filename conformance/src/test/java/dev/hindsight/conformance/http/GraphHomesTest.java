@@ -3,17 +3,24 @@ package dev.hindsight.conformance.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.cli.Main;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,6 +142,56 @@ class GraphHomesTest {
     }
   }
 
+  @Test
+  void aLimitedTokensDeleteGivesNoNameAHome() {
+    Client root = cluster.gateway("root-secret", List.of(), List.of()).token("root-secret");
+    String order = "{\"name\": \"ann\", \"write\": [\"a\"]}";
+    Client ann =
+        root.token(
+            root.send("POST", "/tokens", "application/json", order)
+                .ok()
+                .json()
+                .path("token")
+                .asText());
+    ann.update("DROP SILENT GRAPH <urn:g> ; DELETE DATA { GRAPH <urn:h> { <urn:s> <urn:p> 1 } }")
+        .ok();
+    insert(root, "store=b", "urn:g").ok();
+    insert(root, "store=b", "urn:h").ok();
+    assertEquals(2, quadsOf(root, "b"));
+  }
+
+  @Test
+  void whatWasKeptOutlastsASplitAndAMoveOfEveryReplica() {
+    client.send("POST", "/load?store=b", "text/turtle", OnSmallCluster.numbered(3000)).ok();
+    long bad = replaceB("<urn:wrong> <urn:p> <urn:o> .");
+    LedgerClient ledger = cluster.ledger();
+    ledger.amend(new LayoutChange.SplitShard(2)).join();
+    amendOnceSafe(ledger, new LayoutChange.AddVoter(3, "a"));
+    amendOnceSafe(ledger, new LayoutChange.DropNode(3, "b"));
+    SmallCluster.await(() -> client.get("/ready").status() == 200);
+    client.send("POST", "/rollback?store=b&to=" + (bad - 1)).ok();
+    assertEquals(3000, quadsOf(client, "b"));
+  }
+
+  private static void amendOnceSafe(LedgerClient ledger, LayoutChange change) {
+    SmallCluster.await(() -> ledger.amend(change).handle((_, failure) -> failure == null).join());
+  }
+
+  @Test
+  void theListOfStoresHasEveryGraphThatWasAcknowledged() {
+    // A node that never answers makes each round of probes last.
+    cluster.networks.start("mute").serve(Service.REPLICA, _ -> new CompletableFuture<>());
+    cluster.ledger().amend(new LayoutChange.AddFollower(0, "mute")).join();
+    for (int round = 0; round < 3; round++) {
+      CompletableFuture<?> earlier =
+          CompletableFuture.runAsync(() -> client.get("/stores"), Thread.ofVirtual()::start);
+      insert(client, "store=b", "urn:first" + round).ok();
+      insert(client, "store=b", "urn:last" + round).ok();
+      assertTrue(client.get("/stores").ok().body().contains("urn:last" + round));
+      earlier.join();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreRefusesAGraphWhoseNameIsOfAnotherStore(boolean underPrefix) throws Exception {
@@ -173,19 +230,44 @@ class GraphHomesTest {
     insert(client, "", "urn:open").ok();
     insert(client, "store=b", "urn:secret").ok();
     AtomicBoolean dropped = new AtomicBoolean();
+    backUpThrough(
+        exchange -> {
+          if (isExport(exchange) && !dropped.getAndSet(true)) {
+            cluster.ledger().amend(new LayoutChange.DropStore("b")).join();
+          }
+          return true;
+        });
+    client.update("DROP ALL").ok();
+    assertEquals(0, run(client.url(), "restore", folder.resolve("saved")));
+    assertEquals(List.of("s,p,o,open"), client.quads());
+  }
+
+  @Test
+  void aBackupOutlastsRequestsThatGetNoAnswer() throws IOException {
+    AtomicInteger requests = new AtomicInteger();
+    // The HTTP client itself sends a request twice.
+    backUpThrough(_ -> !Set.of(1, 2, 4, 5).contains(requests.getAndIncrement()));
+  }
+
+  private static boolean isExport(HttpExchange exchange) {
+    return exchange.getRequestURI().getPath().equals("/data");
+  }
+
+  /** The link asks, once it has the gateway's answer, whether to pass it on or to hang up. */
+  private void backUpThrough(Predicate<HttpExchange> passes) throws IOException {
     HttpServer link =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     link.createContext(
         "/",
         exchange -> {
           Client.Reply reply = client.get(exchange.getRequestURI().toString());
-          if (exchange.getRequestURI().getPath().equals("/data")) {
+          if (!passes.test(exchange)) {
+            throw new IOException("the link is down");
+          }
+          if (isExport(exchange)) {
             exchange
                 .getResponseHeaders()
                 .set("Hindsight-Version", reply.header("Hindsight-Version"));
-            if (!dropped.getAndSet(true)) {
-              cluster.ledger().amend(new LayoutChange.DropStore("b")).join();
-            }
           }
           byte[] body = reply.body().getBytes(UTF_8);
           exchange.sendResponseHeaders(reply.status(), body.length);
@@ -199,8 +281,5 @@ class GraphHomesTest {
     } finally {
       link.stop(0);
     }
-    client.update("DROP ALL").ok();
-    assertEquals(0, run(client.url(), "restore", folder.resolve("saved")));
-    assertEquals(List.of("s,p,o,open"), client.quads());
   }
 }

@@ -105,6 +105,26 @@ class WriteReachTest extends OnSmallCluster {
   }
 
   @Test
+  void anEmptyDatasetParameterIsRefused() {
+    assertEquals(
+        "400 BAD_REQUEST", update("using-graph-uri=", "DELETE WHERE { ?s ?p ?o }").problem());
+    assertEquals(BOTH, client.quads());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; filename=\"\""})
+  void aFormWithNoFileReplacesNothing(String fileName) {
+    String form =
+        "--B\r\nContent-Disposition: form-data; name=file" + fileName + "\r\n\r\n\r\n--B--\r\n";
+    assertEquals(
+        "400 BAD_REQUEST",
+        client
+            .send("PUT", "/data?graph=urn:inA", "multipart/form-data; boundary=B", form)
+            .problem());
+    assertEquals(BOTH, client.quads());
+  }
+
+  @Test
   void aTokenIsNotMadeWithAnotherRequestsParameter() {
     Client root = cluster.gateway("root-secret", List.of(), List.of()).token("root-secret");
     assertEquals(

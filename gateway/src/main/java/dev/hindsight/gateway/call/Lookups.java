@@ -54,6 +54,10 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
     return Queries.parse("SELECT ?s ?p ?o { ?s ?p ?o }", null);
   }
 
+  public static ParsedQuery anyTriple() {
+    return Queries.parse("SELECT ?s ?p ?o { ?s ?p ?o } LIMIT 1", null);
+  }
+
   public static ParsedQuery allQuads() {
     return Queries.parse("SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }", null);
   }
@@ -70,10 +74,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
 
   public @Nullable Quad anyQuad(Term graph) {
     List<Quad> found = new ArrayList<>();
-    select(
-        Queries.parse("SELECT ?s ?p ?o { ?s ?p ?o } LIMIT 1", null),
-        only(graph),
-        row -> found.add(quad(row, graph)));
+    select(anyTriple(), only(graph), row -> found.add(quad(row, graph)));
     return found.isEmpty() ? null : found.getFirst();
   }
 
@@ -123,6 +124,11 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
                             predicate,
                             requireNonNull(row[1]),
                             requireNonNull(row[2])))));
+  }
+
+  /** Hands over each solution of a query that no call has asked. */
+  public static ResultSink decoding(Rows rows) {
+    return new Decoding(rows);
   }
 
   private static Element pattern(Node predicate) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -32,7 +33,7 @@ public final class Probes {
       CompletableFuture.completedFuture(List.of());
   private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
   private volatile boolean leaving;
-  private volatile BooleanSupplier warming = () -> false;
+  private final List<BooleanSupplier> warming = new CopyOnWriteArrayList<>();
 
   public Probes(Backend backend, Readiness readiness, Fleet fleet) {
     this.backend = backend;
@@ -58,7 +59,7 @@ public final class Probes {
   }
 
   public void unreadyWhile(BooleanSupplier isWarming) {
-    warming = isWarming;
+    warming.add(isWarming);
   }
 
   /** Callers share a round that is under way. */
@@ -104,7 +105,7 @@ public final class Probes {
   }
 
   private void checkWarm() {
-    if (warming.getAsBoolean()) {
+    if (warming.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
       throw new HindsightException(ErrorCode.NOT_READY, "the gateway is warming up");
     }
   }

@@ -116,6 +116,13 @@ public final class Readiness {
     return round;
   }
 
+  /** A round that is under way may have begun before a write that the caller knows of. */
+  private Survey surveyFrom(long version) {
+    Survey shared = Fiber.await(survey());
+    Catalog catalog = shared.catalog();
+    return catalog != null && catalog.version() < version ? Fiber.await(survey()) : shared;
+  }
+
   private CompletableFuture<Survey> probe(Catalog catalog) {
     Map<Integer, Map<String, Long>> applied = new HashMap<>();
     List<CompletableFuture<?>> probes = new ArrayList<>();
@@ -144,7 +151,7 @@ public final class Readiness {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
     Rights rights = call.rights();
-    Survey survey = Fiber.await(survey());
+    Survey survey = surveyFrom(call.catalog().version());
     Catalog catalog = survey.catalog();
     if (catalog == null) {
       throw new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is unreachable");

@@ -253,7 +253,7 @@ public final class Commits {
           "what replaces store %s has a graph that now lives in another".formatted(store.name()));
     }
     Write rest =
-        (new Reads(call, pending).graphNames().claimants() & store.mask()) != 0
+        (new Reads(call, pending).graphNames(store.mask()).claimants() & store.mask()) != 0
             ? Write.EMPTY.emptying(store.mask())
             : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
     return commit(load, rest.withHomes(homes), pending);

@@ -5,11 +5,13 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,9 +50,17 @@ final class Reads {
     new Lookups(call, new AlreadyNoted(pending)).quadsOf(predicate, pairs, quads);
   }
 
-  /** A write that makes a new graph meanwhile must not survive the clearing of these in part. */
-  GraphHomes graphNames() {
-    pending.readGraphNames();
+  /**
+   * Which graphs some stores have. A write that makes a new one meanwhile must not survive their
+   * clearing in part.
+   */
+  GraphHomes graphNames(long stores) {
+    if (stores == Rights.ALL) {
+      pending.readGraphNames();
+    } else {
+      BitSet.valueOf(new long[] {stores}).stream()
+          .forEach(store -> pending.reads().add(ReadSet.graphNamesOf(store)));
+    }
     return call.catalog().homes();
   }
 
@@ -71,7 +81,7 @@ final class Reads {
         proof == null
             ? ReadSet.Entry.of(null, null, null)
             : ReadSet.Entry.of(proof.subject(), proof.predicate(), proof.object());
-    pending.read(read.in(graph), home == GraphHomes.NONE ? 0 : 1L << home);
+    pending.read(read, graph, call.catalog(), home == GraphHomes.NONE ? 0 : 1L << home);
     return proof != null;
   }
 

@@ -52,7 +52,10 @@ final class RightOfWay implements AutoCloseable {
       long endNanos = System.nanoTime() + in.number();
       ReadSet reads = ReadSet.decode(in);
       return new Claim(
-          owner, endNanos, reads.entries().contains(ReadSet.GRAPH_NAMES), reads.overlap());
+          owner,
+          endNanos,
+          reads.entries().contains(ReadSet.GRAPH_NAMES) || reads.listedStores().length > 0,
+          reads.overlap());
     }
   }
 

@@ -319,8 +319,8 @@ final class UpdateRun {
       pending.clear(Set.of(graphOf(target)));
       return;
     }
-    GraphHomes homes = reads.graphNames();
     long stores = call.rights().read() & (namesStore ? store.mask() : Rights.ALL);
+    GraphHomes homes = reads.graphNames(stores);
     long unlisted = homes.claimants() & stores;
     long listed = stores & ~unlisted;
     Set<Term> graphs = new LinkedHashSet<>();

@@ -108,6 +108,11 @@ public final class Updates {
 
   /** The dataset is that of a WHERE. It must not be taken to limit what else an update removes. */
   private void requireDatasetHeeded(List<Update> operations) {
+    for (String name : List.of("using-graph-uri", "using-named-graph-uri")) {
+      if (call.parameters().all(name).contains("")) {
+        throw new HindsightException(ErrorCode.BAD_REQUEST, name + " is empty; give it a graph");
+      }
+    }
     if (call.dataset("using-graph-uri", "using-named-graph-uri") != null
         && (operations.stream()
                 .noneMatch(

@@ -22,6 +22,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -35,7 +36,6 @@ import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.stream.EntityState;
 import org.apache.james.mime4j.stream.MimeConfig;
 import org.apache.james.mime4j.stream.MimeTokenStream;
-import org.apache.james.mime4j.stream.NameValuePair;
 import org.apache.james.mime4j.stream.RawField;
 import org.apache.james.mime4j.stream.RawFieldParser;
 import org.jspecify.annotations.Nullable;
@@ -260,36 +260,54 @@ public final class UploadedFiles {
                 .setMaxLineLen(8192)
                 .build());
     parts.parseHeadless(body, contentType);
-    String name = "a part";
-    boolean hasPart = false;
+    String name = null;
+    boolean hasFile = false;
     try {
       for (EntityState state = parts.getState();
           state != EntityState.T_END_OF_STREAM;
           state = parts.next()) {
         if (state == EntityState.T_START_BODYPART) {
-          name = "a part";
-          hasPart = true;
+          name = null;
         } else if (state == EntityState.T_FIELD
             && parts.getField().getName().equalsIgnoreCase("Content-Disposition")) {
           name = fileName((RawField) parts.getField()).orElse(name);
         } else if (state == EntityState.T_BODY) {
-          Syntax syntax = syntaxOf(format, parts.getBodyDescriptor().getMimeType(), name);
-          read(parts.getDecodedInputStream(), name, syntax);
+          hasFile |=
+              readPart(
+                  parts.getDecodedInputStream(), parts.getBodyDescriptor().getMimeType(), name);
         }
       }
     } catch (IOException | MimeException bad) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "the multipart body is malformed: " + bad.getMessage());
     }
-    if (!hasPart) {
+    if (!hasFile) {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "the multipart body holds no file");
     }
+  }
+
+  /** Says whether the part was a file. A browser sends an empty one for an input left unused. */
+  private boolean readPart(InputStream part, String type, @Nullable String fileName)
+      throws IOException {
+    PushbackInputStream body = new PushbackInputStream(part);
+    int first = body.read();
+    if (first >= 0) {
+      body.unread(first);
+    } else if (fileName == null) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the multipart body has an empty field, which is no file");
+    } else if (fileName.isEmpty()) {
+      return false;
+    }
+    String name = Objects.requireNonNullElse(fileName, "a part");
+    read(body, name, syntaxOf(format, type, name));
+    return true;
   }
 
   private static Optional<String> fileName(RawField disposition) {
     return RawFieldParser.DEFAULT.parseRawBody(disposition).getParams().stream()
         .filter(parameter -> parameter.getName().equalsIgnoreCase("filename"))
-        .map(NameValuePair::getValue)
+        .map(parameter -> Objects.requireNonNullElse(parameter.getValue(), ""))
         .findFirst();
   }
 }

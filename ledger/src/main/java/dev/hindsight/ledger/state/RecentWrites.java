@@ -8,10 +8,12 @@ import dev.hindsight.core.Encoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether what an update read has changed since: by predicate and key against a window of
- * recent records, and by predicate alone for a read that is older than the window.
+ * recent records, and by predicate alone for a read that is older than the window. Reads that
+ * {@link ChangedPlaces} proves to hold are left out of that.
  */
 final class RecentWrites {
   /** Counted in records, effects and keys. It bounds both the memory and one validation's work. */
@@ -22,6 +24,9 @@ final class RecentWrites {
   /** No predicate has this bucket. */
   private static final int GRAPH_NAMES_BUCKET = 0;
 
+  /** No record has this version. In the encoding, the changed places follow it. */
+  private static final long PLACES = 0;
+
   /** Kept encoded: as objects, each record is twenty things for the collector to copy. */
   private record Written(long version, byte[] record, int weight) {}
 
@@ -31,7 +36,25 @@ final class RecentWrites {
   private long everythingChanged;
   private long weight;
 
+  /**
+   * Null until a command has come that release 0.2.0 cannot have sent. So all members start it at
+   * the same version, whichever of that release's snapshots each began with.
+   */
+  private @Nullable ChangedPlaces places;
+
+  private ChangedPlaces places() {
+    if (places == null) {
+      places =
+          new ChangedPlaces(
+              Math.max(forgottenThrough, window.isEmpty() ? 0 : window.getLast().version));
+    }
+    return places;
+  }
+
   void add(long version, CommitRecord record) {
+    if (places != null || record.reliesOnHomes()) {
+      places().add(version, record, changedByPredicate[GRAPH_NAMES_BUCKET] == version);
+    }
     for (CommitRecord.Effect effect : record.effects()) {
       changedByPredicate[bucket(effect.predicate().hash())] = version;
     }
@@ -49,6 +72,7 @@ final class RecentWrites {
   void changeEverything(long version) {
     forgottenThrough = version;
     everythingChanged = version;
+    places = places == null ? null : new ChangedPlaces(version);
   }
 
   void addGraph(long version) {
@@ -56,6 +80,15 @@ final class RecentWrites {
   }
 
   boolean changed(ReadSet reads) {
+    if (reads.entries().stream().noneMatch(ReadSet.Entry::isMark)) {
+      return anyChanged(reads);
+    }
+    List<ReadSet.Entry> doubtful = places().doubtful(reads);
+    return !doubtful.isEmpty()
+        && anyChanged(new ReadSet(reads.version(), doubtful, reads.stores()));
+  }
+
+  private boolean anyChanged(ReadSet reads) {
     if (changedByPredicate[GRAPH_NAMES_BUCKET] > reads.version()
         && reads.entries().contains(ReadSet.GRAPH_NAMES)) {
       return true;
@@ -101,9 +134,12 @@ final class RecentWrites {
   void encode(Encoder out) {
     out.number(forgottenThrough).number(everythingChanged);
     Arrays.stream(changedByPredicate).forEach(out::number);
-    out.list(
-        window,
-        (_, written) -> out.number(written.version).raw(written.record, 0, written.record.length));
+    out.number(window.size() + (places == null ? 0 : 1));
+    window.forEach(
+        written -> out.number(written.version).raw(written.record, 0, written.record.length));
+    if (places != null) {
+      places.encode(out.number(PLACES));
+    }
   }
 
   static RecentWrites decode(Decoder in) {
@@ -112,7 +148,12 @@ final class RecentWrites {
     recent.everythingChanged = in.number();
     Arrays.setAll(recent.changedByPredicate, _ -> in.number());
     for (int left = in.count(); left > 0; left--) {
-      recent.remember(in.number(), CommitRecord.decode(in));
+      long version = in.number();
+      if (version == PLACES) {
+        recent.places = ChangedPlaces.decode(in);
+      } else {
+        recent.remember(version, CommitRecord.decode(in));
+      }
     }
     return recent;
   }

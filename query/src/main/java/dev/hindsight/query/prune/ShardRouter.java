@@ -125,10 +125,10 @@ public final class ShardRouter {
                 termOf(run, objects.id(first + i)));
         Term graph = termOf(run, graphs.id(first + i));
         if (graph != null || within == null || within.size() > MOST_GRAPHS_NOTED) {
-          transaction.read(read.in(graph), masks[i]);
+          transaction.read(read, graph, catalog, masks[i]);
         } else {
           for (Term each : within) {
-            transaction.read(read.in(each), masks[i]);
+            transaction.read(read, each, catalog, masks[i]);
           }
         }
       }

@@ -1,0 +1,102 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The last version that changed each store and graph. It proves that reads of some graphs still
+ * hold, however much was written elsewhere.
+ */
+final class ChangedPlaces {
+  private static final int GRAPH_BUCKETS = 16_384;
+
+  /** It knows of every later version. */
+  private final long since;
+
+  private final long[] byGraph = new long[GRAPH_BUCKETS];
+  private final long[] byStore = new long[Store.MAX_STORES];
+  private final long[] vagueByStore = new long[Store.MAX_STORES];
+  private final long[] namesByStore = new long[Store.MAX_STORES];
+  private long lastClaim;
+
+  ChangedPlaces(long since) {
+    this.since = since;
+  }
+
+  /**
+   * Notes a commit.
+   *
+   * @param namesChanged whether the record has listed a graph, or changed a claim
+   */
+  void add(long version, CommitRecord record, boolean namesChanged) {
+    for (CommitRecord.GraphHome home : record.graphs()) {
+      byGraph[bucket(home.graph().hash())] = version;
+      byStore[home.store()] = version;
+      if (namesChanged) {
+        namesByStore[home.store()] = version;
+        lastClaim = home.isClaim() ? version : lastClaim;
+      }
+    }
+    if (record.isVague()) {
+      BitSet.valueOf(new long[] {record.wholeStores()}).stream()
+          .forEach(store -> byStore[store] = vagueByStore[store] = version);
+    }
+  }
+
+  /** The entries that may have changed, without marks. */
+  List<ReadSet.Entry> doubtful(ReadSet reads) {
+    long version = reads.version();
+    int[] homes = reads.homes();
+    boolean known = version >= since && homes.length > 0;
+    boolean storesHold =
+        known && Arrays.stream(homes).allMatch(home -> home >= 0 && byStore[home] <= version);
+    // Only a vague record changes a graph that it does not list.
+    boolean listed =
+        known
+            && Arrays.stream(homes)
+                .allMatch(
+                    home -> (home == GraphHomes.NONE ? lastClaim : vagueByStore[home]) <= version);
+    List<ReadSet.Entry> doubtful = new ArrayList<>();
+    for (ReadSet.Entry entry : reads.entries()) {
+      boolean holds =
+          entry.graph() != ReadSet.ANY
+              && (storesHold || (listed && byGraph[bucket(entry.graph())] <= version));
+      if (!entry.isMark() && !holds) {
+        doubtful.add(entry);
+      }
+    }
+    if (Arrays.stream(reads.listedStores())
+        .anyMatch(store -> version < since || namesByStore[store] > version)) {
+      doubtful.add(ReadSet.GRAPH_NAMES);
+    }
+    return doubtful;
+  }
+
+  private static int bucket(long graphHash) {
+    return (int) graphHash & (GRAPH_BUCKETS - 1);
+  }
+
+  private List<long[]> tables() {
+    return List.of(byGraph, byStore, vagueByStore, namesByStore);
+  }
+
+  void encode(Encoder out) {
+    out.number(since).number(lastClaim);
+    tables().forEach(table -> Arrays.stream(table).forEach(out::number));
+  }
+
+  static ChangedPlaces decode(Decoder in) {
+    ChangedPlaces places = new ChangedPlaces(in.number());
+    places.lastClaim = in.number();
+    places.tables().forEach(table -> Arrays.setAll(table, _ -> in.number()));
+    return places;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.hindsight.ledger.state;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes to other graphs and stores do not conflict with a read, however many there are. */
+class RecentWritesTest {
+  private static final Term VALUE = Term.iri("urn:value");
+  private static final Term MINE = Term.iri("urn:mine");
+
+  private RecentWrites recent = new RecentWrites();
+  private long version;
+
+  @BeforeEach
+  void begin() {
+    add(write(MINE, 0));
+  }
+
+  private static CommitRecordBuilder write(Term graph, int store) {
+    return CommitRecord.builder()
+        .graph(graph, store)
+        .relyOnHomes(store)
+        .deleteMany(store, VALUE, 1);
+  }
+
+  private void add(CommitRecordBuilder record) {
+    recent.add(++version, record.build(new WriteId(0, 0, version)));
+  }
+
+  private void addName(CommitRecordBuilder record) {
+    recent.addGraph(version + 1);
+    add(record);
+  }
+
+  private boolean changed(ReadSet.Entry... entries) {
+    return recent.changed(new ReadSet(1, List.of(entries), 1));
+  }
+
+  private boolean changed(Term graph, int home) {
+    return changed(ReadSet.Entry.of(null, VALUE, null).in(graph), ReadSet.ofGraphIn(home));
+  }
+
+  @Test
+  void aReadOlderThanTheWindowIsJudgedByItsGraph() {
+    for (int i = 0; i < RecentWrites.WINDOW_WEIGHT / 2; i++) {
+      add(write(Term.iri("urn:feed" + i % 2), i % 2));
+    }
+    byte[] saved = encoded();
+    recent = RecentWrites.decode(new Decoder(saved));
+    assertArrayEquals(saved, encoded());
+    assertFalse(changed(MINE, 0));
+    assertTrue(changed(ReadSet.Entry.of(null, VALUE, null), ReadSet.ofGraphIn(0)));
+    add(write(MINE, 0));
+    assertTrue(changed(MINE, 0));
+  }
+
+  private byte[] encoded() {
+    Encoder out = new Encoder();
+    recent.encode(out);
+    return out.toBytes();
+  }
+
+  @Test
+  void aWideLoadConflictsOnlyWithReadsOfGraphsThatItMayHold() {
+    Term unborn = Term.iri("urn:doc:1");
+    add(CommitRecord.builder().vague(1));
+    assertFalse(changed(MINE, 0));
+    assertFalse(changed(unborn, GraphHomes.NONE));
+    addName(CommitRecord.builder().claim(new GraphHomes.Claim(GraphPrefix.parse("urn:doc:"), 1)));
+    add(CommitRecord.builder().vague(1));
+    assertTrue(changed(unborn, GraphHomes.NONE));
+    add(CommitRecord.builder().vague(0));
+    assertTrue(changed(MINE, 0));
+  }
+
+  @Test
+  void aStoresNamesChangeOnlyWithItsOwnNewGraphs() {
+    addName(write(Term.iri("urn:new"), 1));
+    add(write(MINE, 0));
+    assertFalse(changed(ReadSet.graphNamesOf(0)));
+    assertTrue(changed(ReadSet.graphNamesOf(1)));
+    assertTrue(changed(ReadSet.GRAPH_NAMES));
+  }
+
+  @Test
+  void nothingIsProvenAcrossADropOrARebuild() {
+    recent.changeEverything(++version);
+    assertTrue(changed(MINE, 0));
+  }
+}

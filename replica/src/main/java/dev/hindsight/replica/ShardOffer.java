@@ -1,0 +1,60 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.storage.Checkpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A loan of a shard's data along with its kept states, so that those outlast a split or a move.
+ *
+ * @param dataFiles how many of the loan's first files are the data's own
+ */
+record ShardOffer(Loans.Offer loan, int dataFiles, List<KeptStates.Lent> kept) {
+  private record Widened(Checkpoint data, List<Path> files) implements Checkpoint {
+    @Override
+    public long version() {
+      return data.version();
+    }
+
+    @Override
+    public byte[] manifest() {
+      return data.manifest();
+    }
+
+    @Override
+    public void close() {
+      data.close();
+    }
+  }
+
+  static ShardOffer lend(Loans loans, Checkpoint data, boolean inRange, KeptStates states)
+      throws IOException {
+    List<Path> files = new ArrayList<>(data.files());
+    List<KeptStates.Lent> kept;
+    try {
+      kept = states.lend(files);
+    } catch (IOException | RuntimeException failure) {
+      data.close();
+      throw failure;
+    }
+    return new ShardOffer(loans.lend(new Widened(data, files), inRange), data.files().size(), kept);
+  }
+
+  byte[] encode() {
+    return new Encoder()
+        .bytes(loan.encode())
+        .number(dataFiles)
+        .list(kept, (out, state) -> state.encode(out))
+        .toBytes();
+  }
+
+  static ShardOffer decode(byte[] reply) {
+    Decoder in = new Decoder(reply);
+    return new ShardOffer(
+        Loans.Offer.decode(in.bytes()), in.natural(), in.list(KeptStates.Lent::decode));
+  }
+}
