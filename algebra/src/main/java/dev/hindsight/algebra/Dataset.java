@@ -1,6 +1,7 @@
 package dev.hindsight.algebra;
 
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,4 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Dataset(@Nullable List<Term> defaultGraphs, @Nullable List<Term> namedGraphs) {
   public static final Dataset EVERYTHING = new Dataset(null, null);
+
+  /** About the heap that its names take. */
+  public long bytesHeld() {
+    return (defaultGraphs == null ? 0 : Terms.bytesHeldBy(defaultGraphs))
+        + (namedGraphs == null ? 0 : Terms.bytesHeldBy(namedGraphs));
+  }
 }

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param root the pattern with its modifiers; for ASK, limited to one row
  * @param outputs the slots that a caller reads, in order
  * @param slots how many variables there are
+ * @param bytes the length of its encoding, with which its memory grows
  */
-public record Shape(String id, Algebra root, List<Integer> outputs, int slots, int parameters) {
+public record Shape(
+    String id, Algebra root, List<Integer> outputs, int slots, int parameters, int bytes) {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Shape shape && id.equals(shape.id);

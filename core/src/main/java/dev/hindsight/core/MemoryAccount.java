@@ -4,23 +4,23 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up the heap that clients make a process hold. Whatever grows with a request has a {@link
  * Holding}, and moves to disk or is refused when that may not grow. For any thread.
  *
- * <p>Caches give way before anything is refused. The last ninth is kept for small holdings, so that
- * large requests cannot shut out ordinary ones.
+ * <p>Caches give way before anything is refused. The last ninth is kept for small owners, so that
+ * large requests cannot shut out ordinary ones. An owner that has the process almost to itself may
+ * pass the limit by a quarter.
  */
-public final class MemoryAccount {
+public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
   /**
    * The rest of the heap is for the collector, for arrays as they grow, and for the node itself.
    */
   public static final MemoryAccount PROCESS =
       new MemoryAccount(Runtime.getRuntime().maxMemory() / 16 * 9);
 
-  private static final long SMALL_BYTES = 1 << 20;
+  static final long SMALL_BYTES = 1 << 20;
 
   /** A smaller change is not booked, so most requests never touch what threads share. */
   private static final long STEP_BYTES = 16 << 10;
@@ -34,104 +34,139 @@ public final class MemoryAccount {
     void shed(long bytes);
   }
 
-  private final @Nullable MemoryAccount whole;
+  /** The account of the whole process. */
+  final MemoryAccount root;
+
+  final AtomicLong held = new AtomicLong();
   private final long limitBytes;
-  private final AtomicLong heldBytes = new AtomicLong();
-  private final List<WeakReference<Cache>> caches = new CopyOnWriteArrayList<>();
+  private final List<WeakReference<Cache>> caches;
+
+  /** What a lone owner holds past the limit of large ones. Small ones do not pay for it. */
+  private volatile long overdraftBytes;
 
   public MemoryAccount(long limitBytes) {
-    this(null, limitBytes);
+    root = this;
+    this.limitBytes = limitBytes;
+    caches = new CopyOnWriteArrayList<>();
   }
 
-  private MemoryAccount(@Nullable MemoryAccount whole, long limitBytes) {
-    this.whole = whole;
+  MemoryAccount(MemoryAccount whole, long limitBytes) {
+    root = whole.root;
     this.limitBytes = limitBytes;
+    caches = List.of();
   }
 
   /**
    * A part of this account, for one kind of work. Its own limit binds only large holdings, and only
    * while there are several.
    */
-  public MemoryAccount share(long mostBytes) {
-    return new MemoryAccount(this, mostBytes);
+  public final MemoryAccount share(long mostBytes) {
+    return new Share(this, mostBytes);
   }
 
-  public Holding open() {
-    return new Holding();
+  public final Holding open() {
+    return new Holding(STEP_BYTES);
   }
 
-  /** Counts a cache for as long as something else refers to it. */
-  public void include(Cache cache) {
-    caches.removeIf(known -> known.refersTo(null));
-    caches.add(new WeakReference<>(cache));
+  /** For things so many that even a few bytes of each must be booked. */
+  public final Holding openExact() {
+    return new Holding(0);
+  }
+
+  /** Counts a cache for as long as something else refers to it. The latest gives way first. */
+  public final void include(Cache cache) {
+    root.caches.removeIf(known -> known.refersTo(null));
+    root.caches.addFirst(new WeakReference<>(cache));
   }
 
   /** Without caches. */
-  public long heldBytes() {
-    return heldBytes.get();
+  public final long heldBytes() {
+    return held.get();
   }
 
-  public long limitBytes() {
+  public final long limitBytes() {
     return limitBytes;
   }
 
   /** Whether work that can move to disk should do so now, while there is still room for that. */
   public boolean isShort() {
-    return heldBytes.get() > limitBytes / 9 * 5 || (whole != null && whole.isShort());
+    return root.held.get() > root.limitBytes / 9 * 5;
   }
 
-  /** What caches may still take. */
-  public long spareBytes() {
-    return limitFor(Long.MAX_VALUE) - heldBytes.get() - cachedBytes();
+  /** Has caches give up what the process cannot spare. */
+  public final void trimCaches() {
+    root.shedTo(root.largeLimit() - root.held.get());
   }
 
   /** Whether an array of this size can be made while the one that it replaces is still held. */
-  public boolean canCopyInto(long bytes) {
-    return whole != null ? whole.canCopyInto(bytes) : fits(heldBytes.get() + bytes, ceiling());
+  public final boolean canCopyInto(long bytes) {
+    return root.fits(root.held.get() + bytes, root.limitBytes / 3 * 4);
   }
 
   public static HindsightException spent() {
     return new HindsightException(ErrorCode.OVERLOADED, "other requests hold this node's memory");
   }
 
-  private long ceiling() {
-    return limitBytes + Math.min(limitBytes / 3, Long.MAX_VALUE - limitBytes);
+  final long largeLimit() {
+    return limitBytes - limitBytes / 9;
   }
 
-  private long limitFor(long holdingBytes) {
-    return holdingBytes <= SMALL_BYTES ? limitBytes : limitBytes - limitBytes / 9;
+  private long loneLimit() {
+    return limitBytes / 4 * 5;
   }
 
-  private boolean take(long more, long holdingBytes) {
-    long total = heldBytes.addAndGet(more);
-    boolean granted =
-        whole == null
-            ? fits(total, limitFor(holdingBytes))
-            : (total <= limitBytes
-                    || holdingBytes <= SMALL_BYTES
-                    || total - holdingBytes <= SMALL_BYTES)
-                && whole.take(more, holdingBytes);
-    if (!granted) {
-      heldBytes.addAndGet(-more);
+  /** Books more if there is room, for an owner that will then hold so much. */
+  boolean take(long more, long ownerBytes) {
+    long total = held.addAndGet(more);
+    if (ownerBytes <= SMALL_BYTES
+        ? fits(total - overdraftBytes, limitBytes)
+        : fits(total, largeLimit())) {
+      return true;
     }
-    return granted;
+    if (total - ownerBytes <= limitBytes / 8 && ownerBytes <= loneLimit()) {
+      shedTo(0);
+      overdraftBytes = total - largeLimit();
+      return true;
+    }
+    held.addAndGet(-more);
+    return false;
+  }
+
+  /** Books a change that cannot be refused. */
+  void book(long change) {
+    long total = held.addAndGet(change);
+    if (change > 0) {
+      shedTo(limitBytes - total);
+    } else if (overdraftBytes > 0) {
+      overdraftBytes = Math.max(0, Math.min(overdraftBytes, total - largeLimit()));
+    }
+  }
+
+  /** The failure for an owner that was denied this much in all. */
+  HindsightException refusal(long ownerBytes) {
+    return ownerBytes <= root.loneLimit()
+        ? spent()
+        : new HindsightException(
+            ErrorCode.MEMORY_LIMIT,
+            "the request needs more than %d MiB of memory".formatted(root.loneLimit() >> 20));
   }
 
   private boolean fits(long total, long most) {
-    if (total > most) {
-      return false;
+    if (total <= most) {
+      shedTo(most - total);
     }
+    return total <= most;
+  }
+
+  private void shedTo(long roomBytes) {
+    long excess = cachedBytes() - Math.max(0, roomBytes);
     for (WeakReference<Cache> known : caches) {
-      long excess = total + cachedBytes() - most;
-      if (excess <= 0) {
-        break;
-      }
-      Cache cache = known.get();
+      Cache cache = excess > 0 ? known.get() : null;
       if (cache != null) {
         cache.shed(excess);
+        excess = cachedBytes() - Math.max(0, roomBytes);
       }
     }
-    return true;
   }
 
   private long cachedBytes() {
@@ -143,21 +178,47 @@ public final class MemoryAccount {
     return bytes;
   }
 
-  private void book(long change) {
-    long total = heldBytes.addAndGet(change);
-    if (whole != null) {
+  static final class Share extends MemoryAccount {
+    private final MemoryAccount whole;
+
+    Share(MemoryAccount whole, long limitBytes) {
+      super(whole, limitBytes);
+      this.whole = whole;
+    }
+
+    @Override
+    public boolean isShort() {
+      return held.get() > limitBytes() / 9 * 5 || whole.isShort();
+    }
+
+    @Override
+    boolean take(long more, long ownerBytes) {
+      long total = held.addAndGet(more);
+      boolean granted =
+          (total <= limitBytes() || Math.min(ownerBytes, total - ownerBytes) <= SMALL_BYTES)
+              && whole.take(more, ownerBytes);
+      if (!granted) {
+        held.addAndGet(-more);
+      }
+      return granted;
+    }
+
+    @Override
+    void book(long change) {
+      held.addAndGet(change);
       whole.book(change);
-    } else if (change > 0) {
-      fits(Math.min(total, limitBytes), limitBytes);
     }
   }
 
   /** What one piece of work holds. For one thread at a time. It may be used again once closed. */
   public final class Holding implements AutoCloseable {
+    private final long stepBytes;
     private long bytes;
     private long bookedBytes;
 
-    private Holding() {}
+    private Holding(long stepBytes) {
+      this.stepBytes = stepBytes;
+    }
 
     public MemoryAccount account() {
       return MemoryAccount.this;
@@ -170,7 +231,7 @@ public final class MemoryAccount {
     /** Holds this much from now on, or changes nothing and says false. Shrinking never fails. */
     public boolean tryResize(long wanted) {
       long more = wanted - bookedBytes;
-      if (more > STEP_BYTES) {
+      if (more > stepBytes) {
         if (!take(more, wanted)) {
           return false;
         }
@@ -180,11 +241,15 @@ public final class MemoryAccount {
       return true;
     }
 
-    /** The same, failing as {@code OVERLOADED}. */
+    /** The same, failing as {@code OVERLOADED}, or as {@code MEMORY_LIMIT} if it can never fit. */
     public void resize(long wanted) {
       if (!tryResize(wanted)) {
-        throw spent();
+        throw refusal(Math.max(wanted, ownerBytes() + wanted - bookedBytes));
       }
+    }
+
+    private long ownerBytes() {
+      return account() instanceof RequestMemory request ? request.heldBytes() : bookedBytes;
     }
 
     public void add(long more) {
@@ -194,7 +259,7 @@ public final class MemoryAccount {
     /** For what cannot be refused, such as a write that was committed. Others then get less. */
     public void insist(long wanted) {
       bytes = wanted;
-      if (Math.abs(wanted - bookedBytes) > STEP_BYTES || (wanted == 0 && bookedBytes != 0)) {
+      if (Math.abs(wanted - bookedBytes) > stepBytes || (wanted == 0 && bookedBytes != 0)) {
         book(wanted - bookedBytes);
         bookedBytes = wanted;
       }

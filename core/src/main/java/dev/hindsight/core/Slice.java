@@ -36,6 +36,11 @@ public final class Slice {
     return scratch;
   }
 
+  /** The size of its own buffer. */
+  public int ownBytes() {
+    return scratch.length;
+  }
+
   public byte[] array() {
     return array;
   }

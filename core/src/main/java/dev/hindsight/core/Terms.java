@@ -1,5 +1,7 @@
 package dev.hindsight.core;
 
+import java.util.List;
+
 /** Numbers the terms of one run. Two ids are equal exactly when their terms are. */
 public interface Terms {
   /** The id of no term: an unbound variable, or an expression's error. */
@@ -39,5 +41,14 @@ public interface Terms {
     Slice slice = new Slice();
     read(id, slice);
     return slice.toTerm();
+  }
+
+  /** About the heap that a list of terms takes. */
+  static long bytesHeldBy(List<Term> terms) {
+    long bytes = 0;
+    for (Term term : terms) {
+      bytes += 40 + term.bytes().length;
+    }
+    return bytes;
   }
 }

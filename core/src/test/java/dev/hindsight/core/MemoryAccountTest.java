@@ -44,9 +44,39 @@ class MemoryAccountTest {
     MemoryAccount.Holding alone = share.open();
     assertTrue(alone.tryResize(20 * MIB));
     assertFalse(share.open().tryResize(2 * MIB));
-    assertFalse(alone.tryResize(85 * MIB));
+    assertFalse(alone.tryResize(120 * MIB));
     assertEquals(20 * MIB, account.heldBytes());
     assertEquals(20 * MIB, share.heldBytes());
+  }
+
+  @Test
+  void aLoneRequestMayPassTheLimitWithoutShuttingOutSmallOnes() {
+    try (RequestMemory request = new RequestMemory(account)) {
+      request.hold().resize(60 * MIB);
+      request.hold().resize(40 * MIB);
+      try (MemoryAccount.Holding small = account.open()) {
+        assertTrue(small.tryResize(MIB));
+        assertFalse(small.tryResize(2 * MIB));
+      }
+      assertEquals(
+          ErrorCode.MEMORY_LIMIT,
+          assertThrows(HindsightException.class, () -> request.hold().resize(20 * MIB)).code());
+    }
+    assertEquals(0, account.heldBytes());
+  }
+
+  @Test
+  void aRequestDrawsOnWhatWasSetAsideForIt() {
+    try (RequestMemory request = new RequestMemory(account)) {
+      request.expect(30 * MIB);
+      try (MemoryAccount.Holding others = account.open()) {
+        others.resize(50 * MIB);
+        assertTrue(request.hold().tryResize(30 * MIB));
+        assertFalse(request.hold().tryResize(MIB));
+      }
+      assertEquals(30 * MIB, account.heldBytes());
+    }
+    assertEquals(0, account.heldBytes());
   }
 
   @Test

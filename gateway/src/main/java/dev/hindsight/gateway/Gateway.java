@@ -152,7 +152,8 @@ public final class Gateway implements AutoCloseable {
             running,
             fetcher,
             workers,
-            parsers);
+            parsers,
+            settings.scratch());
     audit = new AuditLog(settings.auditFile());
     probes = new Probes(backend, readiness, fleet);
     Demands demands = new Demands();

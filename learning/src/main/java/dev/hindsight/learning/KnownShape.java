@@ -46,7 +46,8 @@ final class KnownShape {
   int weigh() {
     int count = Math.max(1, cells.size());
     weighedCells = count;
-    return count * (6 + outline.items() + outline.shape().parameters() / 2);
+    return count
+        * (6 + outline.items() + outline.shape().parameters() / 2 + outline.shape().bytes() / 1024);
   }
 
   /** The cell for a query's constants. One that skips history goes by the catalog alone. */

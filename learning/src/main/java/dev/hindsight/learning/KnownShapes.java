@@ -28,6 +28,9 @@ final class KnownShapes {
 
   private static final int PASSING_SLOTS = 64;
 
+  /** A query that is refused leaves its shape in its slot. */
+  private static final int MAX_PASSING_BYTES = 64 << 10;
+
   private final Cache<String, KnownShape> kept =
       Caffeine.newBuilder()
           .maximumWeight(MAX_WEIGHT)
@@ -70,7 +73,9 @@ final class KnownShapes {
       return remember(shape);
     }
     known = new KnownShape(shape, true);
-    passing.set(slot(id), known);
+    if (shape.bytes() <= MAX_PASSING_BYTES) {
+      passing.set(slot(id), known);
+    }
     return known;
   }
 

@@ -18,6 +18,7 @@ final class QuerySample {
 
   private static final int LEAST_LATEST = 3;
   private static final int MAX_BYTES_PER_PARAMETER = 256;
+  private static final int MAX_DATASET_BYTES = 4 << 10;
 
   /** A query that was answered lately, and the work that a plan needed for it. */
   record Recent(Query query, String plan, double micros) {}
@@ -36,7 +37,8 @@ final class QuerySample {
   void offer(Recent recent, long runs, long recentRuns, long nowNanos) {
     Term[] parameters = recent.query().parameters();
     if (Arrays.stream(parameters).mapToLong(term -> term.bytes().length).sum()
-        > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)) {
+            > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)
+        || recent.query().dataset().bytesHeld() > MAX_DATASET_BYTES) {
       return;
     }
     long idleNanos = entries.isEmpty() ? 0 : nowNanos - lastOfferNanos;

@@ -147,7 +147,7 @@ public abstract class ShardRun extends Run implements Terms {
 
   @Override
   protected long overheadBytes() {
-    return scratch.array().length + (strangers == null ? 0 : strangers.bytesHeld() - termBytes());
+    return scratch.ownBytes() + (strangers == null ? 0 : strangers.bytesHeld() - termBytes());
   }
 
   @Override

@@ -1,8 +1,12 @@
 package dev.hindsight.query;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 
-/** Holds a query back from a store that is overloaded while others are not. */
+/**
+ * Holds a query back from a store that is overloaded while others are not, and from memory that
+ * others hold.
+ */
 public interface Congestion {
   Congestion IGNORED =
       new Congestion() {
@@ -26,4 +30,9 @@ public interface Congestion {
 
   /** Whether the query is still young enough to be refused. After that it is carried through. */
   boolean mayRefuse();
+
+  /** The account of the query's request, if it has one of its own. */
+  default MemoryAccount memory(MemoryAccount otherwise) {
+    return otherwise;
+  }
 }

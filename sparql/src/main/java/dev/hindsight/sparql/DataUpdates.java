@@ -8,13 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads plain INSERT DATA and DELETE DATA requests without Jena. */
 public final class DataUpdates {
+  private static final int BYTES_PER_QUAD = 32;
+  private static final int BYTES_PER_TERM = 36;
+
   private final String text;
   private final Lexer lexer;
   private final Map<String, String> prefixes = new HashMap<>();
+  private final LongConsumer meter = ParseMeter.current();
+  private long bytes;
   private Token token = Token.END;
 
   /** One INSERT DATA or DELETE DATA. */
@@ -33,7 +39,17 @@ public final class DataUpdates {
    * @param noGraph stands as the graph of triples outside any GRAPH block
    */
   public static Optional<List<Operation>> parse(String text, Term noGraph) {
-    return new DataUpdates(text).request(noGraph);
+    DataUpdates parser = new DataUpdates(text);
+    Optional<List<Operation>> operations = parser.request(noGraph);
+    if (operations.isEmpty()) {
+      parser.charge(-parser.bytes);
+    }
+    return operations;
+  }
+
+  private void charge(long more) {
+    bytes += more;
+    meter.accept(more);
   }
 
   private Optional<List<Operation>> request(Term noGraph) {
@@ -102,6 +118,7 @@ public final class DataUpdates {
         if (subject == null || predicate == null || object == null) {
           return false;
         }
+        charge(BYTES_PER_QUAD);
         quads.add(new Quad(subject, predicate, object, graph));
       } while (take(","));
     } while (take(";") && !lexer.is(".") && !lexer.is("}"));
@@ -116,6 +133,7 @@ public final class DataUpdates {
     return switch (token) {
       case IRI, LITERAL, NUMBER, SIGNED_NUMBER -> {
         Term term = lexer.term(token, lexer.start(), lexer.end(), prefixes);
+        charge(term == null ? 0 : BYTES_PER_TERM + term.bytes().length);
         advance();
         yield term;
       }

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.irix.IRIx;
@@ -51,6 +52,9 @@ final class JenaParser extends SPARQLParser11 {
 
   /** Prefixes and blank nodes let a short text take far more memory than its length. */
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  /** The tokenizer keeps each character with its line and column. */
+  private static final int BYTES_PER_CHARACTER = 10;
 
   private static final int BYTES_PER_TOKEN = 64;
   private static final int BYTES_PER_BLANK_NODE = 256;
@@ -113,9 +117,13 @@ final class JenaParser extends SPARQLParser11 {
   }
 
   private static void read(String text, Production production) {
+    long bufferBytes = (long) BYTES_PER_CHARACTER * text.length();
+    ParseMeter.current().accept(bufferBytes);
     JenaParser parser = new JenaParser(text);
     try {
       production.read(parser);
+      // Literals stay, and are not charged as names are.
+      ParseMeter.current().accept(2L * text.length() - bufferBytes);
     } catch (ParseException failure) {
       Token at = parser.token.next == null ? parser.token : parser.token.next;
       String found = at.kind == EOF ? "the text ends early" : "unexpected " + brief(at.image);
@@ -282,6 +290,7 @@ final class JenaParser extends SPARQLParser11 {
   private static final class LimitedTokens extends SPARQLParser11TokenManager {
     private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
     private final Set<String> variables = new HashSet<>();
+    private final LongConsumer meter = ParseMeter.current();
     private int depth;
     private int listMembers;
     private long bytes;
@@ -304,6 +313,7 @@ final class JenaParser extends SPARQLParser11 {
             "with its names written out, the text takes over %d MiB of memory; split it, or load it as a file"
                 .formatted(MAX_BYTES >> 20));
       }
+      meter.accept(more);
     }
 
     @Override

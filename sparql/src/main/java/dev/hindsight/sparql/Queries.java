@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.syntax.Element;
@@ -89,8 +90,10 @@ public final class Queries {
             .daemon()
             .name("update-parser")
             .stackSize(BASE_STACK_BYTES + STACK_BYTES_PER_SEPARATOR * separators);
+    LongConsumer meter = ParseMeter.current();
     try {
-      return CompletableFuture.supplyAsync(parse, roomy::start).join();
+      return CompletableFuture.supplyAsync(() -> ParseMeter.during(meter, parse), roomy::start)
+          .join();
     } catch (CompletionException failure) {
       throw HindsightException.of(failure);
     }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.apache.jena.query.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class StencilCache {
     }
     Term[] terms = new Term[skeleton.holes().size()];
     int[] firstEqual = new int[terms.length];
+    LongConsumer meter = ParseMeter.current();
     Map<Term, Integer> seen = new HashMap<>();
     StringBuilder fixed = new StringBuilder(256);
     for (int hole = 0; hole < terms.length; hole++) {
@@ -77,6 +79,7 @@ final class StencilCache {
         if (term == null) {
           return null;
         }
+        meter.accept(term.bytes().length);
         terms[hole] = term;
         firstEqual[hole] = Objects.requireNonNullElse(seen.putIfAbsent(term, hole), hole);
         fixed.append(firstEqual[hole]).append(FilterSeeds.equalsOnlyItself(term) ? '=' : '~');

@@ -51,8 +51,13 @@ final class QuadBuffer {
     return graphCount == 0;
   }
 
+  /** With what growing and sorting will take. */
+  long bytesHeld() {
+    return 3 * terms.bytesUsed() + (long) BYTES_PER_ROW * size;
+  }
+
   boolean isFull(long memoryBytes) {
-    return 3 * terms.bytesUsed() + (long) BYTES_PER_ROW * size >= memoryBytes
+    return bytesHeld() >= memoryBytes
         || terms.bytesUsed() >= 1 << 29
         || terms.size() >= MAX_TERMS
         || graphCount == MAX_GRAPHS

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
@@ -10,12 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Turns the quads of one shard into segment files, in bounded memory. For one thread at a time. */
-public final class SegmentBuilder {
+public final class SegmentBuilder implements AutoCloseable {
+  /** It takes this much even when the process has no memory to spare. */
+  private static final long LEAST_BYTES = 8 << 20;
+
   /** The files, which belong to the caller, and what they hold. There are none for no quads. */
   public record Built(List<Path> files, LoadStatistics statistics) {}
 
   private final Path directory;
   private final long memoryBytes;
+  private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private final List<Path> files = new ArrayList<>();
   private LoadStatistics statistics = LoadStatistics.EMPTY;
   private QuadBuffer buffer = new QuadBuffer();
@@ -33,7 +38,11 @@ public final class SegmentBuilder {
   /** Copies a quad of encoded terms. When memory is full, this call writes a segment. */
   public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
     buffer.add(subject, predicate, object, graph, false);
-    if (buffer.isFull(memoryBytes)) {
+    long bytes = buffer.bytesHeld();
+    if (bytes <= LEAST_BYTES) {
+      memory.insist(bytes);
+    }
+    if (buffer.isFull(memoryBytes) || !memory.tryResize(bytes)) {
       spill();
     }
   }
@@ -63,6 +72,14 @@ public final class SegmentBuilder {
       statistics = statistics.plus(built.statistics);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    } finally {
+      memory.close();
     }
+  }
+
+  /** Needed only if it is given up before {@link #finish}. */
+  @Override
+  public void close() {
+    memory.close();
   }
 }

@@ -308,8 +308,7 @@ public final class BulkLoad {
 
   private SegmentBuilder.Built build(SpilledQuads run) {
     check();
-    try {
-      SegmentBuilder builder = new SegmentBuilder(folder, workshop.builderBytes());
+    try (SegmentBuilder builder = new SegmentBuilder(folder, workshop.builderBytes())) {
       run.drainTo(builder);
       return builder.finish();
     } catch (IOException cause) {

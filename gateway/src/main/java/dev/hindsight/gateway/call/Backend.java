@@ -8,6 +8,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.writer.Writer;
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.ToDoubleFunction;
 
@@ -29,4 +30,5 @@ public record Backend(
     RunningCalls running,
     Fetcher fetcher,
     Executor workers,
-    Executor parsers) {}
+    Executor parsers,
+    Path scratch) {}

@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Rights;
@@ -20,6 +21,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.ParseMeter;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -44,6 +46,9 @@ public final class Call implements AutoCloseable {
   private static final int LISTED_CHARACTERS = 2000;
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Requests that each hold much while they wait for more could wait for each other. */
+  private static final long LARGE_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
   private record Anonymous(Object address, @Nullable String program) {}
@@ -155,6 +160,7 @@ public final class Call implements AutoCloseable {
    * keeps its place and begins again, until its deadline. Only an answer that has begun cannot.
    */
   public <T> T carryThrough(Supplier<T> work) {
+    long pausedNanos = 0;
     for (long pauseNanos = FIRST_PAUSE_NANOS; ; pauseNanos *= 2) {
       try {
         return work.get();
@@ -165,8 +171,13 @@ public final class Call implements AutoCloseable {
             || exchange.response().isCommitted()) {
           throw failure;
         }
+        exchange.answerWith(() -> {});
+        if (pausedNanos > LARGE_PATIENCE_NANOS && exchange.memory().isLarge()) {
+          throw failure;
+        }
       }
       pauseNanos = Math.min(pauseNanos, LONGEST_PAUSE_NANOS);
+      pausedNanos += pauseNanos / 2;
       Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(pauseNanos));
       exchange.check();
       catalog = null;
@@ -215,8 +226,19 @@ public final class Call implements AutoCloseable {
     return query(parsed, dataset, null);
   }
 
-  /** Runs a parser here if its text is short, and otherwise on another thread. */
+  /** Runs a parser. What it builds is charged until the request ends. */
   public <T> T parse(String source, Supplier<T> parser) {
+    MemoryAccount.Holding parsed = exchange.memory().hold();
+    try {
+      return runParser(source, () -> ParseMeter.during(parsed::add, parser));
+    } catch (HindsightException failure) {
+      parsed.close();
+      throw failure;
+    }
+  }
+
+  /** Here if its text is short, and otherwise on another thread. */
+  private <T> T runParser(String source, Supplier<T> parser) {
     return source.length() < LONG_TEXT_CHARACTERS
         ? parser.get()
         : Fiber.await(

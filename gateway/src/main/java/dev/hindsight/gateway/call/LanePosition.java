@@ -3,6 +3,7 @@ package dev.hindsight.gateway.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
@@ -83,6 +84,11 @@ final class LanePosition implements Congestion {
       }
     }
     return refusal;
+  }
+
+  @Override
+  public MemoryAccount memory(MemoryAccount otherwise) {
+    return exchange.memory();
   }
 
   long timeoutNanos() {

@@ -39,15 +39,19 @@ final class ClientConnection extends ChannelDuplexHandler {
   private static final int STALLED_MINUTES = 5;
   private static final int MAX_PIPELINED_MESSAGES = 64;
 
+  private static final int MAX_PIPELINED_BYTES = 256 << 10;
+
   /** Closing an idle connection loses a request that is on its way, so a busy client goes first. */
   private static final int LAST_CALL_MILLIS = 1000;
 
   final Channel channel;
-  final BodyBudget budget;
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
+  private final ConnectionMemory memory;
   private final Consumer<Exchange> handler;
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
+  private long pipelinedBytes;
+  private boolean holdsTooMuch;
   private @Nullable Exchange current;
   private boolean started;
   private boolean handled;
@@ -57,9 +61,9 @@ final class ClientConnection extends ChannelDuplexHandler {
   private @Nullable Future<?> watch;
   private int quietMinutes;
 
-  ClientConnection(Channel channel, BodyBudget budget, Consumer<Exchange> handler) {
+  ClientConnection(Channel channel, ConnectionMemory memory, Consumer<Exchange> handler) {
     this.channel = channel;
-    this.budget = budget;
+    this.memory = memory;
     this.handler = handler;
   }
 
@@ -84,10 +88,12 @@ final class ClientConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     quietMinutes = 0;
+    holdsTooMuch |= !memory.decoded(message);
     if (pipelined.isEmpty() && canTake()) {
       take(message);
     } else {
       pipelined.add(message);
+      pipelinedBytes += ConnectionMemory.bytesOf(message);
       adjustReading();
     }
   }
@@ -126,6 +132,15 @@ final class ClientConnection extends ChannelDuplexHandler {
     adjustReading();
   }
 
+  /** What has arrived and is not yet read, and what is written and not yet sent. */
+  private void chargeBuffers() {
+    long bodyBytes = current == null ? 0 : current.body().waitingBytes();
+    long unsentBytes = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    if (!memory.buffers(pipelinedBytes + bodyBytes + unsentBytes)) {
+      channel.close();
+    }
+  }
+
   /** Starts the current request, or retires it once it is both read and handled. */
   private void proceed() {
     Exchange exchange = current;
@@ -144,6 +159,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
     try {
       exchange.checkWellFormed();
+      exchange.holdHead();
       handler.accept(exchange);
     } catch (RuntimeException | Error failure) {
       exchange.fail(HindsightException.of(failure));
@@ -158,6 +174,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private void takePipelined() {
     while (!pipelined.isEmpty() && canTake()) {
+      pipelinedBytes -= ConnectionMemory.bytesOf(pipelined.element());
       take(pipelined.remove());
     }
     proceed();
@@ -165,8 +182,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   }
 
   void adjustReading() {
+    chargeBuffers();
     boolean wanted =
-        pipelined.size() < MAX_PIPELINED_MESSAGES && (current == null || !current.body().isFull());
+        pipelined.size() < MAX_PIPELINED_MESSAGES
+            && pipelinedBytes < MAX_PIPELINED_BYTES
+            && (current == null || !current.body().isFull());
     if (wanted != isReading()) {
       quietMinutes = 0;
       channel.config().setAutoRead(wanted);
@@ -184,8 +204,9 @@ final class ClientConnection extends ChannelDuplexHandler {
     channel.eventLoop().schedule(this::closeOnceIdle, LAST_CALL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Whether the next response should be the last. */
   boolean isDraining() {
-    return draining;
+    return draining || (holdsTooMuch && pipelined.isEmpty());
   }
 
   private void closeOnceIdle() {
@@ -242,6 +263,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
+    chargeBuffers();
     if (channel.isWritable()) {
       wakeWriter();
       if (!pipelined.isEmpty()) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
@@ -41,6 +43,14 @@ public final class Exchange {
   public static final int RETRY_AFTER_SECONDS = 1;
   static final int MAX_TEXT_BYTES = 32 << 20;
 
+  /** A text is held as bytes, which may be in a buffer that doubles, and as characters. */
+  private static final int COPIES_OF_TEXT = 3;
+
+  /** About what a text takes in all once it is parsed and at work, for each of its bytes. */
+  private static final int EXPECTED_PER_TEXT_BYTE = 16;
+
+  private static final int SHORT_TEXT_BYTES = 16 << 10;
+
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
@@ -48,6 +58,8 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final Response response;
+  private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
+  private final MemoryAccount.Holding texts = memory.hold();
   private final long arrivalNanos = System.nanoTime();
   private @Nullable Parameters parameters;
   private @Nullable HindsightException interruption;
@@ -60,7 +72,7 @@ public final class Exchange {
   private boolean forwardedSecurely;
   private @Nullable String caller;
   private @Nullable Map<String, Object> notes;
-  private long budgetBytes;
+  private Runnable releaseAnswer = () -> {};
 
   Exchange(ClientConnection connection, HttpRequest request) {
     this.connection = connection;
@@ -69,7 +81,7 @@ public final class Exchange {
       takeAbsoluteForm();
     }
     body = new RequestBody(connection);
-    response = new Response(connection, request);
+    response = new Response(connection, request, memory);
   }
 
   /** RFC 9112 has a server accept a whole URL as the target, and prefer its host to the header. */
@@ -95,6 +107,25 @@ public final class Exchange {
         default -> new HindsightException(ErrorCode.BAD_REQUEST, "the request is not valid HTTP");
       };
     }
+  }
+
+  /** What the request holds, which is given up when it ends. */
+  public RequestMemory memory() {
+    return memory;
+  }
+
+  /** Names what frees the answer that begins now, and frees the one of an earlier attempt. */
+  public void answerWith(Runnable release) {
+    releaseAnswer.run();
+    releaseAnswer = release;
+  }
+
+  private void holdText(long bytes) {
+    texts.add(COPIES_OF_TEXT * bytes);
+  }
+
+  void holdHead() {
+    holdText(ConnectionMemory.bytesOf(request));
   }
 
   public String method() {
@@ -234,6 +265,10 @@ public final class Exchange {
       throw tooLarge();
     }
     byte[] whole = body.whole();
+    if (whole != null) {
+      holdText(whole.length);
+      expectText(whole.length);
+    }
     try {
       byte[] sent = whole != null ? whole : readAll(stream());
       return switch (headerList(HttpHeaderNames.CONTENT_ENCODING).toLowerCase(Locale.ROOT)) {
@@ -256,14 +291,18 @@ public final class Exchange {
         if (all.size() + count > MAX_TEXT_BYTES) {
           throw tooLarge();
         }
-        if (all.size() > BodyBudget.FREE_BYTES) {
-          connection.budget.take(count);
-          budgetBytes += count;
-        }
+        holdText(count);
         all.write(piece, 0, count);
       }
     }
+    expectText(all.size());
     return all.toByteArray();
+  }
+
+  private void expectText(long bytes) {
+    if (bytes > SHORT_TEXT_BYTES) {
+      memory.expect(EXPECTED_PER_TEXT_BYTE * bytes);
+    }
   }
 
   private static HindsightException tooLarge() {
@@ -393,9 +432,8 @@ public final class Exchange {
     if (timer != null) {
       timer.cancel(false);
     }
-    if (budgetBytes > 0) {
-      connection.budget.give(budgetBytes);
-    }
+    answerWith(() -> {});
+    memory.close();
     body.discard();
   }
 }

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.http;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -11,41 +12,41 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldAnswer {
   private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
-  private static final BodyBudget ALL_HELD = new BodyBudget(MAX_BYTES);
 
   private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
-  private long bytes;
+  private final MemoryAccount.Holding memory;
+
+  HeldAnswer(MemoryAccount.Holding memory) {
+    this.memory = memory;
+  }
 
   void add(byte[] part) {
-    if (bytes + part.length > MAX_BYTES) {
+    if (bytes() + part.length > MAX_BYTES) {
       throw new HindsightException(
           ErrorCode.MEMORY_LIMIT,
           ("an answer over HTTP/1.0 has a limit of %d MiB; use HTTP/1.1, which nginx does with"
                   + " 'proxy_http_version 1.1'")
               .formatted(MAX_BYTES >> 20));
     }
-    ALL_HELD.take(part.length);
+    memory.add(part.length);
     parts.add(part);
-    bytes += part.length;
   }
 
   long bytes() {
-    return bytes;
+    return memory.bytes();
   }
 
   /** Takes out the first part. */
   byte @Nullable [] poll() {
     byte[] part = parts.poll();
     if (part != null) {
-      bytes -= part.length;
-      ALL_HELD.give(part.length);
+      memory.add(-part.length);
     }
     return part;
   }
 
   void discard() {
-    ALL_HELD.give(bytes);
+    memory.close();
     parts.clear();
-    bytes = 0;
   }
 }

@@ -66,7 +66,6 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
-    BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8);
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
     ChannelFuture bound =
@@ -81,7 +80,8 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (connections.size() >= MAX_CONNECTIONS) {
+                    if (connections.size() >= MAX_CONNECTIONS
+                        || !ConnectionMemory.hasRoomForAnother()) {
                       channel.close();
                       return;
                     }
@@ -94,11 +94,13 @@ public final class HttpServer implements AutoCloseable {
                               requireNonNull(handshakes.get(channel.eventLoop())).newGate(),
                               secure.newHandler(channel.alloc()));
                     }
+                    ConnectionMemory memory = new ConnectionMemory(channel, secure != null);
                     channel
                         .pipeline()
                         .addLast(
+                            memory,
                             new HttpServerCodec(limits, MAX_PIPELINED),
-                            new ClientConnection(channel, budget, handler));
+                            new ClientConnection(channel, memory, handler));
                   }
                 })
             .bind(address)

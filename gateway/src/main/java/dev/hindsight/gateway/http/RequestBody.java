@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class RequestBody extends InputStream {
   private static final int FULL_BYTES = 1 << 20;
 
+  private static final int SHORT_FULL_BYTES = 32 << 10;
   private static final byte[] NOTHING = {};
 
   private final ClientConnection connection;
   private final ArrayDeque<byte[]> pieces = new ArrayDeque<>(2);
   private int offset;
   private int waitingBytes;
+  private boolean wasFull;
   private boolean arrived;
   private boolean discarding;
   private @Nullable HindsightException failure;
@@ -74,7 +76,16 @@ public final class RequestBody extends InputStream {
   }
 
   synchronized boolean isFull() {
-    return waitingBytes >= FULL_BYTES && !arrived;
+    wasFull = !arrived && waitingBytes >= fullBytes();
+    return wasFull;
+  }
+
+  private static int fullBytes() {
+    return ConnectionMemory.isShort() ? SHORT_FULL_BYTES : FULL_BYTES;
+  }
+
+  synchronized int waitingBytes() {
+    return waitingBytes;
   }
 
   /** The whole body, if it is here in one piece. */
@@ -120,10 +131,10 @@ public final class RequestBody extends InputStream {
     System.arraycopy(piece, offset, into, at, count);
     offset += count;
     if (offset == piece.length) {
-      boolean wasFull = waitingBytes >= FULL_BYTES;
       waitingBytes -= pieces.remove().length;
       offset = 0;
-      if (wasFull && waitingBytes < FULL_BYTES) {
+      if (wasFull && waitingBytes < fullBytes()) {
+        wasFull = false;
         connection.channel.eventLoop().execute(connection::adjustReading);
       }
     }

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.RequestMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -46,6 +47,7 @@ public final class Response {
   private final ClientConnection connection;
   private final Channel channel;
   private final HttpRequest request;
+  private final RequestMemory memory;
   private final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
   private State state = State.UNSENT;
 
@@ -55,7 +57,8 @@ public final class Response {
   private @Nullable Gzip gzip;
   private @Nullable HeldAnswer held;
 
-  Response(ClientConnection connection, HttpRequest request) {
+  Response(ClientConnection connection, HttpRequest request, RequestMemory memory) {
+    this.memory = memory;
     this.connection = connection;
     this.channel = connection.channel;
     this.request = request;
@@ -102,7 +105,7 @@ public final class Response {
     if (state == State.UNSENT) {
       prepare(200, length);
       if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-        held = new HeldAnswer();
+        held = new HeldAnswer(memory.hold());
         state = State.HOLDING;
       } else {
         headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.results;
 
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
@@ -34,19 +36,43 @@ public abstract sealed class Answer implements ResultSink
 
   private final Exchange exchange;
   private final Format format;
+  private final MemoryAccount.Holding buffers;
   private @Nullable Output output;
   private int sendAtBytes = HELD_BYTES;
+  private int grownBytes;
   private long count;
   private Served served = Served.STORES;
 
   Answer(Exchange exchange, Format format) {
     this.exchange = exchange;
     this.format = format;
+    buffers = exchange.memory().open();
+    exchange.answerWith(this::release);
   }
 
   abstract void start(Output out);
 
   abstract void end(Output out);
+
+  /** The buffers that it reads terms into. */
+  abstract long termBytes();
+
+  static long bytesOf(Slice... terms) {
+    long bytes = 0;
+    for (Slice term : terms) {
+      bytes += term.ownBytes();
+    }
+    return bytes;
+  }
+
+  /** Gives up all that it holds, however the request has ended. */
+  void release() {
+    buffers.close();
+  }
+
+  final void check() {
+    exchange.check();
+  }
 
   @Override
   public final void plan(String id, PlanSource source) {
@@ -102,8 +128,16 @@ public abstract sealed class Answer implements ResultSink
   /** Counts a row or a triple that was written, and sends a part if there is enough. */
   final void wrote(Output out) {
     count++;
+    if (out.grownBytes() > grownBytes) {
+      grownBytes = out.grownBytes();
+      buffers.resize(grownBytes + termBytes());
+    }
     if (out.length() >= sendAtBytes) {
       exchange.check();
+      // An answer that has begun can only be broken off, so room is kept for those.
+      if (!exchange.response().isCommitted() && exchange.memory().isCrowdedOut()) {
+        throw MemoryAccount.spent();
+      }
 
       response().part(out.bytes(), out.length());
       out.clear();

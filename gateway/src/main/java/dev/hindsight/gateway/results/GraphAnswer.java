@@ -3,25 +3,25 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
-import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.rdf.BlankLabels;
 import dev.hindsight.sparql.ParsedQuery.Place;
 import dev.hindsight.sparql.ParsedQuery.TemplateTriple;
 import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The graph that a template builds from solutions. Repeats are dropped among the last {@value
- * #REMEMBERED_BYTES} bytes of triples; one that gets past that is the same graph to any parser.
- */
+/** The graph that a template builds from solutions, with each triple once. */
 public final class GraphAnswer extends Answer {
   /** Makes a triple of the three outputs. */
   public static final List<TemplateTriple> AS_SELECTED =
       List.of(new TemplateTriple(new Place.Output(0), new Place.Output(1), new Place.Output(2)));
 
-  private static final int REMEMBERED_BYTES = 16 << 20;
+  /** UTF-8 never uses this byte, so it keeps the terms of a triple apart. */
+  private static final byte SEPARATOR = (byte) 0xFF;
+
   private static final int TRIPLES_PER_BREATH = 4096;
 
   private final TripleWriter writer;
@@ -31,12 +31,20 @@ public final class GraphAnswer extends Answer {
   private final Slice predicate = new Slice();
   private final Slice object = new Slice();
   private final Slice key = new Slice();
-  private TermTable seen = new TermTable();
+  private final @Nullable DistinctTriples distinct;
   private long solutions;
   private int tried;
 
+  /** For triples that are known to come once each. */
   public GraphAnswer(Exchange exchange, Format format, List<TemplateTriple> template) {
+    this(exchange, format, template, null);
+  }
+
+  /** With a folder for temporary files, it drops repeats. */
+  public GraphAnswer(
+      Exchange exchange, Format format, List<TemplateTriple> template, @Nullable Path scratch) {
     super(exchange, format);
+    distinct = scratch == null ? null : new DistinctTriples(scratch, exchange.memory());
     this.template = template;
     writer = format.triples();
   }
@@ -83,37 +91,63 @@ public final class GraphAnswer extends Answer {
   }
 
   private void write() {
-    if (isNew()) {
-      Output out = output();
-      writer.triple(out, subject, predicate, object, count() == 0);
-      wrote(out);
+    if (distinct == null || distinct.admit(joined())) {
+      writeNow();
     }
   }
 
-  private boolean isNew() {
-    if (seen.bytesUsed() > REMEMBERED_BYTES) {
-      seen = new TermTable();
-    }
+  private void writeNow() {
+    Output out = output();
+    writer.triple(out, subject, predicate, object, count() == 0);
+    wrote(out);
+  }
+
+  private Slice joined() {
     byte[] joined = key.reserve(subject.length() + predicate.length() + object.length() + 3);
     append(joined, append(joined, append(joined, 0, subject), predicate), object);
-    int before = seen.size();
-    return seen.intern(joined, 0, key.length()) > before;
+    return key;
+  }
+
+  private void writeJoined(byte[] triple) {
+    cut(triple, cut(triple, cut(triple, 0, subject), predicate), object);
+    writeNow();
+  }
+
+  private static int cut(byte[] joined, int from, Slice into) {
+    int end = from;
+    while (joined[end] != SEPARATOR) {
+      end++;
+    }
+    into.set(joined, from, end - from);
+    return end + 1;
   }
 
   private static int append(byte[] joined, int at, Slice term) {
     System.arraycopy(term.array(), term.offset(), joined, at, term.length());
-    // A byte that UTF-8 never uses keeps the terms apart.
-    joined[at + term.length()] = (byte) 0xFF;
+    joined[at + term.length()] = SEPARATOR;
     return at + term.length() + 1;
   }
 
   @Override
   public boolean reset() {
     boolean forgotten = super.reset();
-    if (forgotten) {
-      seen = new TermTable();
+    if (forgotten && distinct != null) {
+      distinct.close();
     }
     return forgotten;
+  }
+
+  @Override
+  void release() {
+    super.release();
+    if (distinct != null) {
+      distinct.close();
+    }
+  }
+
+  @Override
+  long termBytes() {
+    return bytesOf(subject, predicate, object, key);
   }
 
   @Override
@@ -123,6 +157,9 @@ public final class GraphAnswer extends Answer {
 
   @Override
   void end(Output out) {
+    if (distinct != null) {
+      distinct.finish(this::writeJoined, this::check);
+    }
     writer.end(out);
   }
 }

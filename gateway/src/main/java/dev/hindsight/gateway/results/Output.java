@@ -37,6 +37,11 @@ final class Output {
     return length;
   }
 
+  /** The size of the array, once this text has needed more than it would start with. */
+  int grownBytes() {
+    return length > FIRST_BYTES ? bytes.length : 0;
+  }
+
   void clear() {
     length = 0;
   }

@@ -29,6 +29,11 @@ public final class QuadAnswer extends Answer {
   }
 
   @Override
+  long termBytes() {
+    return bytesOf(term);
+  }
+
+  @Override
   void start(Output out) {}
 
   @Override

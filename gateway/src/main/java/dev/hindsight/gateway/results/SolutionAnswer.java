@@ -54,6 +54,11 @@ public final class SolutionAnswer extends Answer {
   }
 
   @Override
+  long termBytes() {
+    return bytesOf(slices);
+  }
+
+  @Override
   void start(Output out) {
     if (!ask) {
       writer.start(out);

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
@@ -18,68 +21,87 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.sparql.ParsedQuery;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** DESCRIBE: each resource's triples, and those of the blank nodes that they lead to. */
-final class Descriptions implements ResultSink {
+final class Descriptions implements ResultSink, AutoCloseable {
   private static final int MAX_RESOURCES = 1_000_000;
+  private static final int RESOURCES_AT_ONCE = 2048;
 
   private final @Nullable GraphAnswer answer;
-  private final Set<Term> seen = new HashSet<>();
-  private List<Term> next = new ArrayList<>();
+  private final MemoryAccount.Holding memory;
+  private final Slice slice = new Slice();
 
-  private Descriptions(@Nullable GraphAnswer answer) {
+  /** Numbered in the order that they are described. */
+  private TermTable resources = new TermTable();
+
+  private Descriptions(Call call, @Nullable GraphAnswer answer) {
     this.answer = answer;
+    memory = call.exchange().memory().open();
   }
 
   static Answer answer(Call call, ParsedQuery parsed, Query query) {
     GraphAnswer answer =
         new GraphAnswer(call.exchange(), Format.chosenBy(call.exchange(), true), List.of());
-    new Descriptions(answer).run(call, parsed, query);
+    try (Descriptions descriptions = new Descriptions(call, answer)) {
+      descriptions.run(call, parsed, query);
+    }
     return answer;
   }
 
-  /** The resources whose triples the answer would hold. */
-  static List<Term> subjects(Call call, ParsedQuery parsed, Query query) {
-    Descriptions descriptions = new Descriptions(null);
-    descriptions.run(call, parsed, query);
-    return List.copyOf(descriptions.seen);
+  /** Gives the resources whose triples the answer would hold, some at a time. */
+  static void subjects(Call call, ParsedQuery parsed, Query query, Consumer<List<Term>> some) {
+    try (Descriptions descriptions = new Descriptions(call, null)) {
+      descriptions.run(call, parsed, query);
+      descriptions.inTurns(some);
+    }
+  }
+
+  /** Includes those that are added meanwhile. */
+  private void inTurns(Consumer<List<Term>> some) {
+    for (int done = 0; done < resources.size(); ) {
+      int last = Math.min(resources.size(), done + RESOURCES_AT_ONCE);
+      some.accept(IntStream.rangeClosed(done + 1, last).mapToObj(resources::term).toList());
+      done = last;
+    }
   }
 
   private void run(Call call, ParsedQuery parsed, Query query) {
     call.backend().runner().run(query, this);
-    parsed.described().forEach(this::want);
+    parsed.described().forEach(resource -> want(slice.set(resource)));
     describe(new Lookups(call, null), query.dataset());
   }
 
   private void describe(Lookups lookups, Dataset dataset) {
-    while (!next.isEmpty()) {
-      List<Term> subjects = next;
-      next = new ArrayList<>();
-      lookups.triplesOf(
-          subjects,
-          dataset,
-          triple -> {
-            Term object = requireNonNull(triple[2]);
-            if (answer != null) {
-              answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
-            }
-            if (object.kind() == TermKind.BLANK) {
-              want(object);
-            }
-          });
-    }
+    inTurns(
+        subjects ->
+            lookups.triplesOf(
+                subjects,
+                dataset,
+                triple -> {
+                  Term object = requireNonNull(triple[2]);
+                  if (answer != null) {
+                    answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+                  }
+                  if (object.kind() == TermKind.BLANK) {
+                    want(slice.set(object));
+                  }
+                }));
   }
 
-  private void want(Term resource) {
-    if (!resource.kind().isLiteral() && seen.add(resource)) {
-      next.add(resource);
+  private void want(Slice resource) {
+    if (resource.kind().isLiteral()) {
+      return;
     }
-    if (seen.size() > MAX_RESOURCES) {
+    if (!resources.hasRoom(1, resource.length())) {
+      memory.resize(resources.bytesHeld() + resources.bytesToGrow(1, resource.length()));
+    }
+    resources.intern(resource.array(), resource.offset(), resource.length());
+    memory.insist(resources.bytesHeld());
+    if (resources.size() > MAX_RESOURCES) {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED, "DESCRIBE is over the limit of a million resources");
     }
@@ -104,7 +126,8 @@ final class Descriptions implements ResultSink {
     for (int[] column : columns) {
       for (int row = 0; row < count; row++) {
         if (column[row] != Terms.UNBOUND) {
-          want(terms.term(column[row]));
+          terms.read(column[row], slice);
+          want(slice);
         }
       }
     }
@@ -112,8 +135,13 @@ final class Descriptions implements ResultSink {
 
   @Override
   public boolean reset() {
-    seen.clear();
-    next.clear();
+    close();
     return true;
+  }
+
+  @Override
+  public void close() {
+    resources = new TermTable();
+    memory.close();
   }
 }

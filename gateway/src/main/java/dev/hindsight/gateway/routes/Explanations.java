@@ -24,11 +24,16 @@ final class Explanations {
       // The plan only finds the resources. The rows are their triples, which other queries fetch.
       Map<Object, Object> actual = new LinkedHashMap<>(actualOf(report));
       actual.put("rows", 0L);
-      Lookups.queriesAbout(
-          Descriptions.subjects(call, parsed, query),
-          lookup ->
-              actualOf(learner.explain(call.query(lookup, query.dataset(), null), true))
-                  .forEach((name, more) -> actual.merge(name, more, Explanations::sum)));
+      Descriptions.subjects(
+          call,
+          parsed,
+          query,
+          some ->
+              Lookups.queriesAbout(
+                  some,
+                  lookup ->
+                      actualOf(learner.explain(call.query(lookup, query.dataset(), null), true))
+                          .forEach((name, more) -> actual.merge(name, more, Explanations::sum))));
       report.put("actual", actual);
     }
     return report;

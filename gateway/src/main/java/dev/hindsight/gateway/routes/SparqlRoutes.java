@@ -109,7 +109,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private void query(Call call, String text, boolean explaining) {
     Exchange exchange = call.exchange();
     call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
-    ParsedQuery parsed = call.parse(text, () -> Queries.parse(text, null));
+    ParsedQuery parsed = call.carryThrough(() -> call.parse(text, () -> Queries.parse(text, null)));
     Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
     if (explaining) {
@@ -163,7 +163,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Format format = Format.chosenBy(exchange, graph);
     Answer answer =
         graph
-            ? new GraphAnswer(exchange, format, parsed.template())
+            ? new GraphAnswer(exchange, format, parsed.template(), call.backend().scratch())
             : new SolutionAnswer(
                 exchange,
                 format,

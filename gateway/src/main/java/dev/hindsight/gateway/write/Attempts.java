@@ -39,7 +39,7 @@ final class Attempts {
     for (int attempt = 1; ; attempt++) {
       ReadSet reads;
       int contentionKey;
-      try (Pending pending = new Pending()) {
+      try (Pending pending = new Pending(call.exchange().memory())) {
         try {
           return write.applyAsLong(pending);
         } catch (ReadsChanged _) {

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Transaction;
@@ -16,22 +17,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of an update so far, and what it has read. */
 final class Pending implements Transaction, AutoCloseable {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final int QUAD_OVERHEAD_BYTES = 200;
-  private static final int CHARGE_STEP_BYTES = 1 << 20;
 
   /**
    * Past this many, reads are recorded by predicate alone, and past as many again, as everything.
    */
   private static final int MAX_READS = 20_000;
-
-  /** What all updates in this process hold. */
-  private static final AtomicLong HELD_BYTES = new AtomicLong();
 
   private final Set<Term> cleared = new LinkedHashSet<>();
   private final Set<Quad> deletes = new LinkedHashSet<>();
@@ -42,9 +38,13 @@ final class Pending implements Transaction, AutoCloseable {
   private GraphHomes emptiedHomes = GraphHomes.EMPTY;
   private long storesRead;
   private long usedBytes;
-  private long chargedBytes;
+  private final MemoryAccount.Holding memory;
   private final long beganNanos = System.nanoTime();
   private long endedNanos = beganNanos;
+
+  Pending(MemoryAccount account) {
+    memory = account.open();
+  }
 
   @Override
   public boolean hasChanges() {
@@ -130,19 +130,14 @@ final class Pending implements Transaction, AutoCloseable {
   /** Accounts for a quad that the update will keep in memory, and returns it. */
   Quad hold(Quad quad) {
     usedBytes += QUAD_OVERHEAD_BYTES + quad.subject().bytes().length + quad.object().bytes().length;
-    if (usedBytes - chargedBytes > CHARGE_STEP_BYTES) {
-      long held = HELD_BYTES.addAndGet(usedBytes - chargedBytes);
-      chargedBytes = usedBytes;
-      if (usedBytes > MAX_BYTES) {
-        throw new HindsightException(
-            ErrorCode.MEMORY_LIMIT,
-            "the changes of all but the last of the update's operations are over the limit of %d MiB; split it"
-                .formatted(MAX_BYTES >> 20));
-      }
-      if (held > MAX_BYTES) {
-        throw new HindsightException(ErrorCode.OVERLOADED, "too many large updates are under way");
-      }
+    if (usedBytes > MAX_BYTES) {
+      throw new HindsightException(
+          ErrorCode.MEMORY_LIMIT,
+          "the changes of all but the last of the update's operations are over the limit of %d MiB; split it"
+              .formatted(MAX_BYTES >> 20));
     }
+    // Quads that were passed on stay charged, since their load may still hold them.
+    memory.resize(Math.max(memory.bytes(), usedBytes));
     return quad;
   }
 
@@ -196,8 +191,6 @@ final class Pending implements Transaction, AutoCloseable {
 
   @Override
   public void close() {
-    if (chargedBytes > 0) {
-      HELD_BYTES.addAndGet(-chargedBytes);
-    }
+    memory.close();
   }
 }

@@ -82,7 +82,8 @@ class CallTest {
             new RunningCalls(),
             new Fetcher(new AllowedAddresses(List.of())),
             Runnable::run,
-            Runnable::run);
+            Runnable::run,
+            scratch);
   }
 
   @AfterEach

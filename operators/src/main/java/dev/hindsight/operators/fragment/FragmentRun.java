@@ -113,7 +113,7 @@ final class FragmentRun extends ShardRun {
   protected long overheadBytes() {
     return super.overheadBytes()
         + body.array().length
-        + slice.array().length
+        + slice.ownBytes()
         + (sentRows == null ? 0 : JoinTable.bytes(fragment.outputs().length + 1, sentRows.size()))
         + (hasWaited ? WAITING_BYTES : 0);
   }
@@ -252,7 +252,7 @@ final class FragmentRun extends ShardRun {
     demand.reply().complete(takePage(cursor));
     sentTerms = new TupleSet(1);
     body = body.array().length > MAX_KEPT_BYTES ? new Encoder(4096) : body;
-    slice = slice.array().length > MAX_KEPT_BYTES ? new Slice() : slice;
+    slice = slice.ownBytes() > MAX_KEPT_BYTES ? new Slice() : slice;
     body.clear();
     rows = 0;
     // It has only shrunk, so this cannot fail.

@@ -32,6 +32,7 @@ public final class Page {
   private static final int ROWS_PER_BREATH = 1024;
 
   private final Decoder in;
+  private final int bytes;
   private final long cursor;
   private final int rows;
   private final long probes;
@@ -42,12 +43,17 @@ public final class Page {
 
   public Page(byte[] reply) {
     in = new Decoder(reply);
+    bytes = reply.length;
     cursor = in.fixed();
     rows = in.count();
     probes = in.number();
     entries = in.number();
     passed = in.number();
     announced = in.number();
+  }
+
+  public int bytes() {
+    return bytes;
   }
 
   public boolean isLast() {

@@ -12,6 +12,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * commit since has touched the result's {@link Footprint}, and no store has gained a predicate, a
  * namespace or a graph. It must hear of every change, in order, before a query can see it.
  */
-public final class ResultCache implements QueryRunner {
+public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -63,7 +64,12 @@ public final class ResultCache implements QueryRunner {
     }
   }
 
-  private record Key(Shape shape, List<Term> parameters, Dataset dataset, long stores) {}
+  /** The shape is named by its id, so that no entry keeps a parsed query alive. */
+  private record Key(String shape, List<Term> parameters, Dataset dataset, long stores) {
+    long bytes() {
+      return 200 + Terms.bytesHeldBy(parameters) + dataset.bytesHeld();
+    }
+  }
 
   /** A result, with its terms packed end to end. */
   private static final class Entry implements Terms {
@@ -126,10 +132,7 @@ public final class ResultCache implements QueryRunner {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_BYTES)
-          .<Key, Entry>weigher(
-              (key, entry) ->
-                  entry.bytes()
-                      + key.parameters.stream().mapToInt(term -> 40 + term.bytes().length).sum())
+          .<Key, Entry>weigher((key, entry) -> Math.toIntExact(key.bytes() + entry.bytes()))
           .build();
 
   /** A result is kept only from its second sighting on. */
@@ -142,6 +145,7 @@ public final class ResultCache implements QueryRunner {
   private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
   private final LongAdder tooLarge = new LongAdder();
   private @Nullable Catalog heard;
+  private volatile long bytes;
 
   /** {@code barred} gives the mask of the stores from which nothing may be kept. */
   public ResultCache(QueryRunner next, ToLongFunction<Layout> barred) {
@@ -150,6 +154,23 @@ public final class ResultCache implements QueryRunner {
     for (Miss miss : Miss.values()) {
       misses.put(miss, new LongAdder());
     }
+    MemoryAccount.PROCESS.include(this);
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public void shed(long excess) {
+    var eviction = entries.policy().eviction().orElseThrow();
+    entries.invalidateAll(eviction.coldestWeighted(excess + 2L * MAX_ENTRY_BYTES).keySet());
+    weigh();
+  }
+
+  private void weigh() {
+    bytes = entries.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
   public synchronized void changed(Change change, Catalog after) {
@@ -195,7 +216,8 @@ public final class ResultCache implements QueryRunner {
       return;
     }
     Key key =
-        new Key(query.shape(), Arrays.asList(query.parameters()), query.dataset(), query.stores());
+        new Key(
+            query.shape().id(), Arrays.asList(query.parameters()), query.dataset(), query.stores());
     long version = query.catalog().version();
     Entry entry = entries.getIfPresent(key);
     if (entry != null
@@ -226,13 +248,18 @@ public final class ResultCache implements QueryRunner {
   private void fill(Key key, Query query, ResultSink sink) {
     Query watched = query.watched();
     Footprint footprint = requireNonNull(watched.footprint());
-    Recorder recorder = new Recorder(sink, footprint, query.shape().outputs().size());
-    next.run(watched, recorder);
-    if (footprint.isTooLarge()) {
+    Recorder recorder;
+    try (MemoryAccount.Holding memory = query.congestion().memory(MemoryAccount.PROCESS).open()) {
+      recorder = new Recorder(sink, footprint, query.shape().outputs().size(), memory);
+      next.run(watched, recorder);
+    }
+    if (footprint.isTooLarge() || key.bytes() > MAX_ENTRY_BYTES) {
       tooLarge.increment();
     } else if (canVouchFor(query.shape())
         && (footprint.asked() & barred.applyAsLong(query.catalog().layout())) == 0) {
       entries.put(key, new Entry(recorder, footprint.regions(), query.catalog()));
+      weigh();
+      MemoryAccount.PROCESS.trimCaches();
     }
   }
 
@@ -240,13 +267,15 @@ public final class ResultCache implements QueryRunner {
   private static final class Recorder implements ResultSink {
     final ResultSink sink;
     final Footprint footprint;
-    final TermTable terms = new TermTable();
+    final MemoryAccount.Holding memory;
     final int[][] columns;
+    TermTable terms = new TermTable();
     int rows;
     String plan = "";
     PlanSource source = PlanSource.BASELINE;
 
-    Recorder(ResultSink sink, Footprint footprint, int width) {
+    Recorder(ResultSink sink, Footprint footprint, int width, MemoryAccount.Holding memory) {
+      this.memory = memory;
       this.sink = sink;
       this.footprint = footprint;
       columns = new int[width][0];
@@ -266,23 +295,38 @@ public final class ResultCache implements QueryRunner {
 
     @Override
     public void rows(int[][] more, int count, Terms theirs) {
+      if (footprint.isTooLarge() || !copy(more, count, theirs)) {
+        footprint.overflow();
+        terms = new TermTable();
+        Arrays.fill(columns, new int[0]);
+        memory.close();
+      }
+      rows += count;
+      sink.rows(more, count, theirs);
+    }
+
+    /** Stops, and says false, at the first term that makes the result too large. */
+    private boolean copy(int[][] more, int count, Terms theirs) {
+      long idBytes = 4L * (rows + count) * columns.length;
+      if (idBytes > MAX_ENTRY_BYTES) {
+        return false;
+      }
       Slice slice = new Slice();
-      for (int i = 0; i < columns.length && !footprint.isTooLarge(); i++) {
+      for (int i = 0; i < columns.length; i++) {
         columns[i] = Arrays.copyOf(columns[i], rows + count);
         int[][] alone = {more[i]};
         for (int row = 0; row < count; row++) {
           theirs.readAhead(alone, row, count);
           if (more[i][row] != Terms.UNBOUND) {
             theirs.read(more[i][row], slice);
+            if (idBytes + terms.bytesUsed() + slice.length() > MAX_ENTRY_BYTES) {
+              return false;
+            }
             columns[i][rows + row] = terms.intern(slice.array(), slice.offset(), slice.length());
           }
         }
-        if (terms.bytesUsed() + 4L * (rows + count) * columns.length > MAX_ENTRY_BYTES) {
-          footprint.overflow();
-        }
       }
-      rows += count;
-      sink.rows(more, count, theirs);
+      return memory.tryResize(idBytes + terms.bytesHeld());
     }
 
     @Override

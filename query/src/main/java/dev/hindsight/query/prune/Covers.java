@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ public final class Covers {
   private final Map<Pair, AtomicInteger> waste = new ConcurrentHashMap<>();
   private @Nullable Catalog heard;
   private boolean proving;
-  private long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
   synchronized void changed(Change change, Catalog after) {
     heard = after;
@@ -98,11 +99,11 @@ public final class Covers {
   synchronized void jumped(Catalog to) {
     heard = to;
     byPredicate.clear();
-    bytes = 0;
+    bytes.set(0);
   }
 
-  synchronized long bytesHeld() {
-    return bytes;
+  long bytesHeld() {
+    return bytes.get();
   }
 
   /** The proofs that a query may use for a pattern. */
@@ -152,13 +153,13 @@ public final class Covers {
     if (proving
         || catalog == null
         || loop == null
-        || !HeldFilter.fits(subjects, MAX_BYTES - bytes)
+        || !HeldFilter.fits(subjects, MAX_BYTES - bytes.get())
         || held.stream().anyMatch(proof -> proof.pair().equals(pair))) {
       return;
     }
     Proof proof = new Proof(pair, new HeldFilter(subjects));
     byPredicate.put(pair.predicate(), Stream.concat(held.stream(), Stream.of(proof)).toList());
-    bytes += proof.exceptions().bytes();
+    bytes.addAndGet(proof.exceptions().bytes());
     waste.remove(pair);
     proving = true;
     Fiber.start(loop, () -> comparison.subjects(catalog, pair, proof.exceptions().filter()::add))
@@ -195,7 +196,7 @@ public final class Covers {
   private void drop(Proof proof) {
     List<Proof> held = byPredicate.getOrDefault(proof.pair().predicate(), List.of());
     if (held.contains(proof)) {
-      bytes -= proof.exceptions().bytes();
+      bytes.addAndGet(-proof.exceptions().bytes());
       byPredicate.put(
           proof.pair().predicate(), held.stream().filter(other -> !other.equals(proof)).toList());
     }

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.storage.KeyHashes;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * any query can see the commit. So it is a superset at every later snapshot. A commit that does not
  * list its keys drops the filter.
  */
-public final class KeyFilters {
+public final class KeyFilters implements MemoryAccount.Cache {
   /** Empty requests that pay for a small filter, and the keys that each further one pays for. */
   private static final int WASTE_THRESHOLD = 16;
 
@@ -85,10 +87,11 @@ public final class KeyFilters {
   private final Map<Term, Places> byPredicate = new ConcurrentHashMap<>();
   private final Covers covers = new Covers();
   private volatile @Nullable Catalog heard;
-  private long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
   public KeyFilters(Network network) {
     this.network = network;
+    MemoryAccount.PROCESS.include(this);
   }
 
   /** Must be told of every change, in order, before a query can see it. */
@@ -115,11 +118,24 @@ public final class KeyFilters {
     heard = to;
     covers.jumped(to);
     byPredicate.clear();
-    bytes = 0;
+    bytes.set(0);
   }
 
-  public synchronized long bytesHeld() {
-    return bytes + covers.bytesHeld();
+  public long bytesHeld() {
+    return bytes.get() + covers.bytesHeld();
+  }
+
+  /** Fetching them all again is worth it only for much memory, so a little counts as none. */
+  @Override
+  public long bytes() {
+    return bytesHeld() < MAX_BYTES / 8 ? 0 : bytesHeld();
+  }
+
+  @Override
+  public synchronized void shed(long excess) {
+    if (bytes() > 0) {
+      jumped(requireNonNull(heard));
+    }
   }
 
   /** The other proofs that history calls for, which hear of commits through this. */
@@ -189,7 +205,7 @@ public final class KeyFilters {
   private synchronized void fetch(Term predicate, Kind kind, Shard shard, long keys) {
     Catalog catalog = requireNonNull(heard);
     Places places = byPredicate.get(predicate);
-    if (places == null || !HeldFilter.fits(keys, MAX_BYTES - bytes)) {
+    if (places == null || !HeldFilter.fits(keys, MAX_BYTES - bytes.get())) {
       return;
     }
     Place place = places.of(kind);
@@ -198,7 +214,7 @@ public final class KeyFilters {
     }
     HeldFilter held = new HeldFilter(keys);
     place.filters.set(shard.id(), held);
-    bytes += held.bytes();
+    bytes.addAndGet(held.bytes());
     List<String> copies = new ArrayList<>(shard.nodes());
     Collections.shuffle(copies);
     // Every gateway has its own built, so in cells the voters alone would do that for all.
@@ -249,7 +265,7 @@ public final class KeyFilters {
 
   private synchronized void drop(Place place, int shard, @Nullable HeldFilter held) {
     if (held != null && place.filters.compareAndSet(shard, held, null)) {
-      bytes = Math.max(0, bytes - held.bytes());
+      bytes.set(Math.max(0, bytes.get() - held.bytes()));
     }
   }
 }

@@ -91,6 +91,7 @@ public final class QueryEngine {
   public Map<String, Number> metrics() {
     Map<String, Number> all = new HashMap<>(totals.metrics());
     all.put("hindsight_work_packets_total", federation.replicas().packets());
+    all.put("hindsight_memory_held_bytes", MemoryAccount.PROCESS.heldBytes());
     return all;
   }
 

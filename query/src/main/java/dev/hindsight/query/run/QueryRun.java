@@ -72,6 +72,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private double limitMicros;
 
   private int openCalls;
+  private int longestPageBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
   private boolean detoured;
@@ -102,7 +103,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         items,
         federation.limits().batchRows(),
         federation.limits().queryBytes(),
-        federation.memory());
+        query.congestion().memory(federation.memory()));
     this.federation = federation;
     this.query = query;
     this.budget = budget;
@@ -172,6 +173,12 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
+  /** With the page that it reads, one that was asked for ahead, and notes of the rows taken. */
+  @Override
+  protected long overheadBytes() {
+    return super.overheadBytes() + 3L * longestPageBytes;
+  }
+
   @Override
   protected long spillBytes() {
     return Math.min(
@@ -232,6 +239,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   void received(Page page, int width) {
+    longestPageBytes = Math.max(longestPageBytes, page.bytes());
     remoteProbes += page.probes();
     remoteEntries += page.entries();
     remoteRows += page.passed();

@@ -4,10 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
@@ -19,6 +22,8 @@ import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +119,47 @@ class ResultCacheTest {
     }
   }
 
+  @Test
+  void anEntryWeighsAsMuchAsItsKey(@TempDir Path folder) {
+    String from =
+        IntStream.range(0, 2000)
+            .mapToObj("FROM <urn:x:g%d> "::formatted)
+            .collect(Collectors.joining());
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      for (int run = 0; run < 3; run++) {
+        ask(stores, cache, "SELECT * " + from + "{ ?s ?p ?o }");
+      }
+      assertEquals(1, cache.hits());
+      assertTrue(cache.metrics().get("hindsight_result_cache_bytes").longValue() > 2000 * 40);
+    }
+  }
+
+  @Test
+  void copyingStopsWithinABatchOnceTheResultIsTooLarge(@TempDir Path folder) {
+    int[] copied = {0};
+    Terms abstracts =
+        new Terms() {
+          @Override
+          public int intern(byte[] array, int offset, int length) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public void read(int id, Slice into) {
+            copied[0] += into.set(Term.string(id + "x".repeat(10_000))).length();
+          }
+        };
+    int[][] column = {IntStream.rangeClosed(1, 2000).toArray()};
+    ResultCache cache = new ResultCache((_, sink) -> sink.rows(column, 2000, abstracts), _ -> 0);
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      for (int run = 0; run < 2; run++) {
+        ask(stores, cache, "SELECT ?o { [] <urn:x:p> ?o }", ResultSink.DISCARD);
+      }
+    }
+    assertTrue(copied[0] > 0 && copied[0] < 2 << 20, "copied " + copied[0]);
+  }
+
   private static void insert(TestFederation stores, String object) {
     Term graph = stores.catalog().layout().store(0).graph();
     Term value = Term.iri("urn:x:" + object);
@@ -141,8 +187,13 @@ class ResultCacheTest {
   }
 
   private static List<List<Term>> ask(TestFederation stores, ResultCache cache, String text) {
-    ParsedQuery parsed = Queries.parse(text, null);
     TestFederation.Rows rows = new TestFederation.Rows();
+    ask(stores, cache, text, rows);
+    return rows.all;
+  }
+
+  private static void ask(TestFederation stores, ResultCache cache, String text, ResultSink rows) {
+    ParsedQuery parsed = Queries.parse(text, null);
     cache.run(
         new Query(
             parsed.shape(),
@@ -155,7 +206,6 @@ class ResultCacheTest {
             true,
             null),
         rows);
-    return rows.all;
   }
 
   private static Term node(Random random) {

@@ -1,0 +1,139 @@
+package dev.hindsight.conformance;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No number of requests that are within every limit exhausts a gateway's heap. */
+class GatewayMemoryTest {
+  private static final String LONG = "urn:" + "x".repeat(100) + ":";
+  private static final String N_TRIPLES = "application/n-triples";
+
+  private final List<Socket> sockets = new ArrayList<>();
+  private SmallHeaps heaps;
+
+  @BeforeEach
+  void start() throws IOException {
+    heaps = new SmallHeaps(320, 500);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    try (SmallHeaps _ = heaps) {
+      hangUp();
+      for (int look = 0; heldBytes() > 2 << 20; look++) {
+        assertTrue(look < 600, "memory has not come back");
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private double heldBytes() {
+    String name = "hindsight_memory_held_bytes ";
+    return heaps
+        .endpoint
+        .send("GET", "/metrics", new byte[0])
+        .text()
+        .lines()
+        .filter(line -> line.startsWith(name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void hangUp() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  /** Sends a query, reads only as far as its status, and keeps the connection. */
+  private void askAndStall(String query) throws IOException {
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(4096);
+    socket.setSoTimeout(300_000);
+    socket.connect(new InetSocketAddress("127.0.0.1", heaps.endpoint.base().getPort()));
+    String head =
+        "GET /sparql?query=%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            .formatted(Endpoint.encode(query));
+    socket.getOutputStream().write(head.getBytes(US_ASCII));
+    String status = new String(socket.getInputStream().readNBytes(12), US_ASCII);
+    assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
+  }
+
+  private void loadThings(int count) {
+    heaps.load(count, i -> "<%s%d> <urn:in> <%sgroup%d> .".formatted(LONG, i, LONG, i % 1000));
+  }
+
+  @Test
+  void aLongConstructHasEachTripleOnce() {
+    loadThings(100_000);
+    String query = "CONSTRUCT { ?s <urn:in> ?g . ?g a <urn:Group> } { ?s <urn:in> ?g }";
+    List<String> lines =
+        heaps.endpoint.query(query, "", N_TRIPLES).succeeded().text().lines().toList();
+    assertEquals(101_000, lines.size());
+    assertEquals(101_000, lines.stream().distinct().count());
+  }
+
+  @Test
+  void idleConnectionsDoNotKeepTheirLongUrls() throws Exception {
+    for (int i = 0; i < 500; i++) {
+      askAndStall("ASK {} #" + "x".repeat(600_000));
+    }
+    heaps.patiently(_ -> heaps.select("SELECT * {}"));
+  }
+
+  @Test
+  void largeInsertsAtOnceAreAppliedOrRefused() throws Exception {
+    String insert = "PREFIX : <http://example.org/drugs/vocabulary/> INSERT DATA { %s }";
+    int applied =
+        heaps
+            .together(
+                24,
+                client ->
+                    heaps.endpoint.update(
+                        insert.formatted(
+                            SmallHeaps.joined(
+                                60_000, i -> ":s%d_%d :p :o%d .".formatted(client, i, i))),
+                        ""))
+            .size();
+    heaps.assertRows(
+        applied,
+        heaps.patiently(
+            _ -> heaps.select("SELECT ?s { ?s ?p <http://example.org/drugs/vocabulary/o7> }")));
+    heaps.patiently(
+        _ ->
+            heaps.endpoint.update(
+                insert.formatted(SmallHeaps.joined(60_000, ":t :p %d ."::formatted)), ""));
+  }
+
+  @Test
+  void largeDescriptionsAtOnceAreAnsweredOrRefused() throws Exception {
+    loadThings(200_000);
+    String query = "DESCRIBE ?s { ?s <urn:in> ?g }";
+    heaps
+        .together(10, _ -> heaps.endpoint.query(query, "", N_TRIPLES))
+        .forEach(reply -> assertEquals(200_000, reply.text().lines().count()));
+    heaps.patiently(_ -> heaps.endpoint.query(query, "", N_TRIPLES));
+  }
+
+  @Test
+  void stalledDownloadsOfGraphsGiveTheirMemoryBack() throws Exception {
+    loadThings(150_000);
+    for (int i = 0; i < 120; i++) {
+      askAndStall("CONSTRUCT WHERE { ?s <urn:in> ?g }");
+    }
+    hangUp();
+    heaps.assertRows(150_000, heaps.patiently(_ -> heaps.select("SELECT * { ?s <urn:in> ?g }")));
+  }
+}

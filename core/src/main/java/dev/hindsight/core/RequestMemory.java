@@ -1,0 +1,77 @@
+package dev.hindsight.core;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** All that one request holds, which is judged as one owner. For one thread at a time. */
+public final class RequestMemory extends MemoryAccount implements AutoCloseable {
+  private final List<Holding> kept = new ArrayList<>(0);
+
+  /** It is charged no less than this. */
+  private volatile long advanceBytes;
+
+  public RequestMemory(MemoryAccount process) {
+    super(process, process.limitBytes());
+  }
+
+  /** A holding that ends with the request, if not before. */
+  public Holding hold() {
+    kept.add(open());
+    return kept.getLast();
+  }
+
+  /**
+   * Sets aside what the request is likely to need, so that it is refused now and not halfway. No
+   * guess takes more than half of the account.
+   */
+  public void expect(long bytes) {
+    long wanted = Math.min(bytes, limitBytes() / 2);
+    long more = wanted - charge(held.get());
+    if (more > 0) {
+      if (!root.take(more, wanted)) {
+        throw spent();
+      }
+      advanceBytes = wanted;
+    }
+  }
+
+  /** Whether other requests hold so much that no further long answer should begin. */
+  public boolean isCrowdedOut() {
+    return root.held.get() - charge(held.get()) > root.largeLimit() / 4 * 3;
+  }
+
+  /** Whether it holds so much that its waiting for more could keep others waiting too. */
+  public boolean isLarge() {
+    return charge(held.get()) > limitBytes() / 32;
+  }
+
+  private long charge(long total) {
+    return Math.max(total, advanceBytes);
+  }
+
+  @Override
+  boolean take(long more, long ownerBytes) {
+    long total = held.addAndGet(more);
+    long beyond = charge(total) - charge(total - more);
+    boolean granted = beyond == 0 || root.take(beyond, charge(total));
+    if (!granted) {
+      held.addAndGet(-more);
+    }
+    return granted;
+  }
+
+  @Override
+  void book(long change) {
+    long total = held.addAndGet(change);
+    root.book(charge(total) - charge(total - change));
+  }
+
+  @Override
+  public void close() {
+    kept.forEach(Holding::close);
+    if (advanceBytes > 0) {
+      root.book(held.get() - charge(held.get()));
+      advanceBytes = 0;
+    }
+  }
+}
