@@ -1,5 +1,9 @@
 package dev.hindsight.sparql;
 
+import org.apache.jena.sparql.syntax.Element;
+import org.apache.jena.query.QueryParseException;
+import org.apache.jena.sparql.lang.SyntaxVarScope;
+import java.util.stream.Stream;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -43,8 +47,12 @@ final class Expressions {
   private boolean solutionIsBound;
   private @Nullable Algebra lastExtend;
 
-  Expressions(Names names) {
+  /** The patterns whose solutions the expressions are evaluated on. */
+  private List<Algebra> inputs;
+
+  Expressions(Names names, Algebra... inputs) {
     this.names = names;
+    this.inputs = List.of(inputs);
   }
 
   /** Binds what the expressions translated so far need. */
@@ -65,6 +73,7 @@ final class Expressions {
       solution = null;
       solutionIsBound = false;
     }
+    inputs = List.of(input);
     Expression value = translate(expression);
     if (LanguageTags.isTag(value)) {
       names.tagSlots().add(names.slot(variable));
@@ -83,7 +92,7 @@ final class Expressions {
       case ExprAggregator aggregate -> names.variable(aggregate.getVar());
       case NodeValue constant -> names.operand(constant.asNode());
       case ExprFunctionOp test -> {
-        Expression exists = new Expression.Exists(new Patterns(names).translate(test.getElement()));
+        Expression exists = new Expression.Exists(tested(test.getElement()));
         yield test instanceof E_NotExists ? new Expression.Call("!", List.of(exists)) : exists;
       }
       case E_LogicalAnd _ -> new Expression.Call("&&", conjuncts(expression));
@@ -106,6 +115,25 @@ final class Expressions {
     };
   }
 
+  private Algebra tested(Element pattern) {
+    try {
+      // The parser's own check of scopes does not enter expressions.
+      SyntaxVarScope.checkElement(pattern);
+    } catch (QueryParseException failure) {
+      throw new HindsightException(ErrorCode.QUERY_SYNTAX, "inside EXISTS: " + failure.getMessage());
+    }
+    inputs.forEach(names.substituting()::push);
+    Algebra translated = new Patterns(names).translate(pattern);
+    inputs.forEach(_ -> names.substituting().pop());
+    return translated;
+  }
+
+  private boolean holdsTag(int slot) {
+    return names.tagSlots().contains(slot)
+        && TagVariables.holdsTag(
+            slot, Stream.concat(inputs.stream(), names.substituting().stream()).toList());
+  }
+
   private Expression call(String function, List<Expr> written) {
     List<Expression> arguments = new ArrayList<>(written.size());
     List<KnownCall.@Nullable Argument> constants = new ArrayList<>(written.size());
@@ -113,8 +141,8 @@ final class Expressions {
       Expression argument = translate(each);
       boolean tag =
           argument instanceof Operand.Variable(int slot)
-              && names.tagSlots().contains(slot)
-              && LanguageTags.matterTo(function);
+              && LanguageTags.matterTo(function)
+              && holdsTag(slot);
       arguments.add(tag ? new Expression.Call(LanguageTags.MARK, List.of(argument)) : argument);
       constants.add(constant(argument));
     }

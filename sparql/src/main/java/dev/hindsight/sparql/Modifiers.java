@@ -49,7 +49,7 @@ final class Modifiers {
     result = valuesLast ? withValues(result, query, names) : result;
     if (query.hasOrderBy() && !query.isAskType()) {
       SizeLimit.STEPS.check(query.getOrderBy().size());
-      result = ordered(result, query.getOrderBy(), new Expressions(names));
+      result = ordered(result, query.getOrderBy(), new Expressions(names, result));
     }
     result = new Algebra.Project(result, names.slots(projected));
     if (query.isDistinct()) {
@@ -70,7 +70,7 @@ final class Modifiers {
   }
 
   private static Algebra having(Algebra input, Query query, Names names) {
-    Expressions tests = new Expressions(names);
+    Expressions tests = new Expressions(names, input);
     List<Expression> conditions = new ArrayList<>();
     query.getHavingExprs().forEach(test -> conditions.addAll(tests.conjuncts(test)));
     return tests.filter(new FilterSeeds(names).seed(input, conditions), conditions);
@@ -118,7 +118,7 @@ final class Modifiers {
     }
     Names inner = outer.inner(keys.getVars());
     Algebra input = extended(pattern(query, inner), keys, inner);
-    Expressions arguments = new Expressions(inner);
+    Expressions arguments = new Expressions(inner, input);
     List<Aggregate> aggregates = new ArrayList<>();
     for (ExprAggregator call : query.getAggregators()) {
       ExprList given = call.getAggregator().getExprList();

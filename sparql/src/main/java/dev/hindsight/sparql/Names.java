@@ -1,5 +1,8 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.algebra.Algebra;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
@@ -27,6 +30,7 @@ final class Names {
     final List<KnownCall> calls = new ArrayList<>();
     final Map<Integer, Var> variables = new HashMap<>();
     final Set<Integer> tagSlots = new HashSet<>();
+    final Deque<Algebra> substituting = new ArrayDeque<>();
     int slots;
     boolean remote;
   }
@@ -97,7 +101,12 @@ final class Names {
     return new Operand.Parameter(query.parameters.size() - 1);
   }
 
-  /** The slots that LANG binds. */
+  /** The patterns whose values each enclosing EXISTS substitutes. */
+  Deque<Algebra> substituting() {
+    return query.substituting;
+  }
+
+  /** The slots that LANG binds anywhere. */
   Set<Integer> tagSlots() {
     return query.tagSlots;
   }

@@ -55,7 +55,8 @@ final class Paths {
   }
 
   private Operand predicate(Node node) {
-    if (node.isURI() && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
+    // An endpoint may well be an engine that computes it.
+    if (!names.isRemote() && node.isURI() && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED, "unknown property function <" + node.getURI() + ">");
     }

@@ -76,8 +76,8 @@ final class Patterns {
     Paths paths = new Paths(names);
     return switch (element) {
       case ElementGroup group -> {
-        Expressions filters = new Expressions(names);
         Algebra input = unfiltered(group);
+        Expressions filters = new Expressions(names, input);
         List<Expression> conditions = conditions(group, filters);
         yield filters.filter(seeded(input, conditions), conditions);
       }
@@ -146,8 +146,8 @@ final class Patterns {
     if (!(right instanceof ElementGroup group)) {
       return new Algebra.LeftJoin(left, translate(right), List.of());
     }
-    Expressions filters = new Expressions(names);
     Algebra input = unfiltered(group);
+    Expressions filters = new Expressions(names, left, input);
     List<Expression> conditions = conditions(group, filters);
     return new Algebra.LeftJoin(left, filters.prepare(seeded(input, conditions)), conditions);
   }
