@@ -6,21 +6,14 @@ import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.References;
 import dev.hindsight.rdf.TermRules;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.UUID;
-import java.util.regex.Pattern;
-import org.apache.jena.rfc3986.IRI3986;
-import org.apache.jena.rfc3986.IRIParseException;
-import org.apache.jena.rfc3986.RFC3986;
 import org.apache.jena.util.SplitIRI;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that take terms apart and build them. Null stands for an error. */
 final class TermFunctions {
-  private static final Pattern OPAQUE = Pattern.compile("[^:/?@]+");
-
   private TermFunctions() {}
 
   static @Nullable Term language(Term term) {
@@ -73,20 +66,10 @@ final class TermFunctions {
 
   private static String resolved(String reference, String base) {
     try {
-      return URLDecoder.decode(escaped(base).resolve(escaped(reference)).str(), UTF_8);
-    } catch (IRIParseException notAnIri) {
+      return References.resolve(base, reference);
+    } catch (IllegalArgumentException notAnIri) {
       return reference;
     }
-  }
-
-  /** The resolver is strict, so it sees only the characters that decide the outcome. */
-  private static IRI3986 escaped(String iri) {
-    int scheme = TermRules.isAbsolute(iri) ? iri.indexOf(':') : 0;
-    String[] parts = iri.substring(scheme).split("#", 2);
-    return RFC3986.create(
-        iri.substring(0, scheme)
-            + OPAQUE.matcher(parts[0]).replaceAll(run -> URLEncoder.encode(run.group(), UTF_8))
-            + (parts.length > 1 ? "#" + URLEncoder.encode(parts[1], UTF_8) : ""));
   }
 
   /**

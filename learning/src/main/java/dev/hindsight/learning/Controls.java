@@ -21,18 +21,17 @@ final class Controls {
     this.guard = guard;
   }
 
-  Decision pin(KnownShape shape, String plan) {
+  void pin(KnownShape shape, String plan) {
     String reason = "pinned by an operator";
-    return decide(
+    decide(
         decisions.next(shape.id, Decisions.WHOLE_SHAPE, plan, choicesOf(shape, plan), 0, reason));
   }
 
-  Decision unpin(KnownShape shape) {
-    return decide(
-        decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, "unpinned by an operator"));
+  void unpin(KnownShape shape) {
+    decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, "unpinned by an operator"));
   }
 
-  Decision forget(KnownShape shape) {
+  void forget(KnownShape shape) {
     String reason = "forgotten by an operator";
     Set<Long> classes = new TreeSet<>(shape.cells.keySet());
     decisions.all(shape.id).forEach(decision -> classes.add(decision.shapeClass()));
@@ -45,13 +44,12 @@ final class Controls {
       cell.fanOuts = Map.of();
       cell.forgetHeavy();
     }
-    return decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, reason));
+    decide(decisions.next(shape.id, Decisions.WHOLE_SHAPE, null, 0, reason));
   }
 
-  private Decision decide(Decision decision) {
+  private void decide(Decision decision) {
     guard.decide(decision);
     peers.flush();
-    return decision;
   }
 
   private byte[] choicesOf(KnownShape shape, String plan) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,19 +198,34 @@ public final class Learner implements QueryRunner, AutoCloseable {
    * Holds a shape to one of its plans, or to {@code baseline}, on all gateways, until forgotten.
    */
   public Map<String, Object> pin(String id, String plan) {
-    ask(() -> controls.pin(known(id), plan));
-    return shape(id);
+    return steer(id, shape -> controls.pin(shape, plan));
   }
 
   /** Drops a shape's pin on all gateways, and keeps what has been learned. */
   public Map<String, Object> unpin(String id) {
-    ask(() -> controls.unpin(known(id)));
-    return shape(id);
+    return steer(id, controls::unpin);
   }
 
   /** Drops a shape's pin and learned plans on all gateways. Learning starts again. */
   public Map<String, Object> forget(String id) {
-    ask(() -> controls.forget(known(id)));
+    return steer(id, controls::forget);
+  }
+
+  /** An operator's decision must be numbered after all in the log, and be there when it answers. */
+  private Map<String, Object> steer(String id, Consumer<KnownShape> control) {
+    KnownShape shape = ask(() -> known(id));
+    boolean informed = Fiber.await(ask(() -> log.catchUp(id)));
+    CompletableFuture<Boolean> stored =
+        ask(
+            () -> {
+              control.accept(shape);
+              return log.store(id, decisions.all(id));
+            });
+    if (!Fiber.await(stored) || !informed) {
+      throw new HindsightException(
+          ErrorCode.NODE_UNREACHABLE,
+          "no planner answers. The change holds on this gateway for now, but may not last; run the command again when a planner is up");
+    }
     return shape(id);
   }
 

@@ -246,7 +246,31 @@ class LearnerTest {
   }
 
   @Test
+  void anUnpinEitherOutranksTheStoredPinOrFails() {
+    planner();
+    Query query = query(text(misjudged, 0), false);
+    learner.explain(query, false);
+    learner.pin(shapeId(), "baseline");
+    learner.close();
+    networks.stop("p0");
+    planners.removeFirst().close();
+    Learner restarted = gateway("g0");
+    restarted.explain(query, false);
+
+    assertThrows(HindsightException.class, () -> restarted.unpin(shapeId()));
+    planner();
+    restarted.unpin(shapeId());
+
+    Learner other = gateway("g1");
+    other.explain(query, false);
+    until(() -> !((List<?>) other.shape(shapeId()).get("changes")).isEmpty());
+    assertEquals(false, other.shape(shapeId()).get("pinned"));
+    assertEquals(false, restarted.shape(shapeId()).get("pinned"));
+  }
+
+  @Test
   void aPinHoldsUntilTheShapeIsForgotten() {
+    planner();
     String learned = learn(learner);
 
     learner.pin(shapeId(), "baseline");

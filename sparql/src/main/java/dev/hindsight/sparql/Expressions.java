@@ -1,9 +1,5 @@
 package dev.hindsight.sparql;
 
-import org.apache.jena.sparql.syntax.Element;
-import org.apache.jena.query.QueryParseException;
-import org.apache.jena.sparql.lang.SyntaxVarScope;
-import java.util.stream.Stream;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -19,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.apache.jena.query.QueryParseException;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_BNode;
 import org.apache.jena.sparql.expr.E_Function;
@@ -33,6 +31,8 @@ import org.apache.jena.sparql.expr.ExprFunction2;
 import org.apache.jena.sparql.expr.ExprFunctionOp;
 import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.NodeValue;
+import org.apache.jena.sparql.lang.SyntaxVarScope;
+import org.apache.jena.sparql.syntax.Element;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +120,8 @@ final class Expressions {
       // The parser's own check of scopes does not enter expressions.
       SyntaxVarScope.checkElement(pattern);
     } catch (QueryParseException failure) {
-      throw new HindsightException(ErrorCode.QUERY_SYNTAX, "inside EXISTS: " + failure.getMessage());
+      throw new HindsightException(
+          ErrorCode.QUERY_SYNTAX, "inside EXISTS: " + failure.getMessage());
     }
     inputs.forEach(names.substituting()::push);
     Algebra translated = new Patterns(names).translate(pattern);

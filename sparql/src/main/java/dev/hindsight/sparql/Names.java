@@ -1,16 +1,16 @@
 package dev.hindsight.sparql;
 
 import dev.hindsight.algebra.Algebra;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.KnownCall;
 import dev.hindsight.rdf.Nodes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -30,7 +30,8 @@ final class TagVariables {
           case Algebra.Table it -> it.slots().contains(slot);
           case Algebra.Service it -> it.variables().containsValue(slot);
           case Algebra.Extend it -> it.slot() == slot;
-          case Algebra.Group it -> it.aggregates().stream().map(Aggregate::slot).toList().contains(slot);
+          case Algebra.Group it ->
+              it.aggregates().stream().map(Aggregate::slot).toList().contains(slot);
           default -> false;
         };
     List<Algebra> operands =

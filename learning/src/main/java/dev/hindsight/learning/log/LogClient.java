@@ -11,6 +11,7 @@ import dev.hindsight.wire.Service;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,26 @@ public final class LogClient {
 
   public void append(Decision decision) {
     links.get(partitions.of(decision.shape())).outbox.offer(decision);
+  }
+
+  /** Hears all that a shape's planners have decided. False if it has some, and none answers. */
+  public CompletableFuture<Boolean> catchUp(String shape) {
+    Link link = links.get(partitions.of(shape));
+    return link.tellAll(
+        link.fetchRequest(0),
+        reply -> Publication.read(new Decoder(reply)).decisions().forEach(listener));
+  }
+
+  /** Appends a shape's decisions at once. False if it has planners, and none has them on disk. */
+  public CompletableFuture<Boolean> store(String shape, List<Decision> decisions) {
+    LogBatch batch = new LogBatch(ThreadLocalRandom.current().nextLong(), 1, decisions, List.of());
+    return links.get(partitions.of(shape)).tellAll(appendRequest(batch), _ -> {});
+  }
+
+  private static byte[] appendRequest(LogBatch batch) {
+    Encoder request = PlannerRequest.APPEND.start();
+    batch.write(request);
+    return request.toBytes();
   }
 
   /** Sends what waits, and asks for news when it is time to. */
@@ -114,9 +135,7 @@ public final class LogClient {
         return;
       }
       sending = batch;
-      Encoder request = PlannerRequest.APPEND.start();
-      batch.write(request);
-      byte[] bytes = request.toBytes();
+      byte[] bytes = appendRequest(batch);
       CompletableFuture.allOf(
               holders.stream()
                   .map(
@@ -152,8 +171,7 @@ public final class LogClient {
       }
       fetching = true;
       fetchedAtNanos = nowNanos;
-      byte[] request = PlannerRequest.FETCH.start().number(partition).fixed(cursor).toBytes();
-      call(holders.get(Math.floorMod(source, holders.size())), request)
+      call(holders.get(Math.floorMod(source, holders.size())), fetchRequest(cursor))
           .thenAcceptAsync(reply -> hear(Publication.read(new Decoder(reply))), thread)
           .whenCompleteAsync(
               (_, failure) -> {
@@ -168,6 +186,19 @@ public final class LogClient {
       heard = publication.fanOuts();
       fanOuts = links.stream().map(link -> link.heard).reduce(SharedFanOuts::plus).orElseThrow();
       publication.decisions().forEach(listener);
+    }
+
+    byte[] fetchRequest(long since) {
+      return PlannerRequest.FETCH.start().number(partition).fixed(since).toBytes();
+    }
+
+    /** Waits for every holder, and says whether any answered, or there are none. */
+    CompletableFuture<Boolean> tellAll(byte[] request, Consumer<byte[]> reader) {
+      return holders.stream()
+          .map(holder -> call(holder, request).thenAcceptAsync(reader, thread))
+          .map(reply -> reply.handle((_, failure) -> failure == null))
+          .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+          .orElseGet(() -> CompletableFuture.completedFuture(true));
     }
 
     CompletableFuture<byte[]> call(String planner, byte[] request) {
