@@ -47,6 +47,7 @@ final class JsonLdParser implements RdfQuadConsumer {
 
   private int pieces;
   private boolean hasStatements;
+  private boolean hasKeywords;
   private boolean hasUndefinedKeys;
 
   JsonLdParser(
@@ -62,7 +63,9 @@ final class JsonLdParser implements RdfQuadConsumer {
             (address, _) -> {
               try (InputStream context =
                   contexts.apply(URI.create(IriMasks.unmask(address.toString())))) {
-                return masked(context);
+                JsonDocument json = masked(context);
+                json.setDocumentUrl(address);
+                return json;
               } catch (IOException unreadable) {
                 throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
               }
@@ -107,6 +110,10 @@ final class JsonLdParser implements RdfQuadConsumer {
     return UndefinedKeys.expand(
         JsonLd.expand(json).options(options),
         key -> {
+          if (!hasKeywords && key.equals("value")) {
+            throw bad(
+                0, "it has no @context and a key \"value\", as in RDF/JSON, which is not read");
+          }
           hasUndefinedKeys = true;
           undefinedKeys.accept(IriMasks.unmask(key));
         });
@@ -134,6 +141,7 @@ final class JsonLdParser implements RdfQuadConsumer {
           case END_OBJECT -> names.pop();
           case VALUE_STRING -> string(json);
           case KEY_NAME -> {
+            hasKeywords |= json.getString().startsWith("@");
             if (!names.element().add(string(json))) {
               throw bad(
                   json.getLocation().getLineNumber(),

@@ -44,6 +44,9 @@ final class LineReader {
   private volatile boolean ended;
   private @Nullable RuntimeException failure;
   private long failedLine = Long.MAX_VALUE;
+  private volatile boolean hasStatement;
+  private @Nullable String firstReject;
+  private long firstRejectedLine = Long.MAX_VALUE;
 
   LineReader(InputStream input, Document document) {
     this.input = input;
@@ -65,6 +68,10 @@ final class LineReader {
     if (failure != null) {
       throw failure;
     }
+    if (!hasStatement && firstReject != null) {
+      throw new HindsightException(
+          ErrorCode.BAD_DATA, "no line is good; the first is " + firstReject);
+    }
   }
 
   private void work(Block block, QuadSink sink) {
@@ -73,6 +80,9 @@ final class LineReader {
       do {
         parse(block, parser);
       } while (cut(block));
+      if (parser.hasGivenStatement()) {
+        hasStatement = true;
+      }
     } catch (RuntimeException | Error problem) {
       fail(block.firstLine, HindsightException.of(problem));
     }
@@ -116,6 +126,10 @@ final class LineReader {
     }
     synchronized (this) {
       rejects.accept(bad.getMessage());
+      if (line < firstRejectedLine) {
+        firstRejectedLine = line;
+        firstReject = bad.getMessage();
+      }
     }
   }
 

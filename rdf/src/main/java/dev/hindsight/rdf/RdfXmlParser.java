@@ -89,6 +89,10 @@ final class RdfXmlParser extends XmlDocument {
     if (namespace.isEmpty()) {
       throw bad("the element " + name + " is in no namespace");
     }
+    if (root && namespace.equals("http://www.w3.org/1999/xhtml")) {
+      // Its elements could be read as classes and properties.
+      throw bad("it is a web page, and not RDF/XML");
+    }
     Element parent = open.element();
     Element element = element(parent, attributes);
     String iri = namespace + local;

@@ -42,6 +42,14 @@ class ExactTermsTest {
   }
 
   @Test
+  void otherFormatsAreNotTakenForRdf() {
+    String json = "{\"urn:s\": {\"urn:p\": [{\"type\": \"literal\", \"value\": \"x\"}]}}";
+    assertThrows(HindsightException.class, () -> Reading.of(json, Syntax.JSON_LD));
+    String page = "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>";
+    assertThrows(HindsightException.class, () -> Reading.of(page, Syntax.RDF_XML));
+  }
+
+  @Test
   void jenasNamesForTheDefaultGraphAreOrdinaryNames() {
     for (String graph : List.of("urn:x-arq:DefaultGraph", "urn:x-arq:DefaultGraphNode")) {
       String text =

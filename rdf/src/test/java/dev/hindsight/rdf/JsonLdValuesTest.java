@@ -1,5 +1,7 @@
 package dev.hindsight.rdf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.commons.io.IOUtils.toInputStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +85,24 @@ class JsonLdValuesTest {
                 HindsightException.class, () -> Reading.of(json.replace('\'', '"'), Syntax.JSON_LD))
             .getMessage();
     assertTrue(message.contains("no @context"), message);
+  }
+
+  @Test
+  void aRemoteContextMayNameAnotherRelatively() {
+    Map<String, String> contexts =
+        Map.of(
+            "http://c/a/1",
+            "{\"@context\": \"2\"}",
+            "http://c/a/2",
+            "{\"@context\": {\"p\": \"urn:p\"}}");
+    Reading reading = new Reading(new ArrayList<>(), new ArrayList<>());
+    new RdfReader(
+            Runnable::run, at -> toInputStream(contexts.getOrDefault(at.toString(), ""), UTF_8))
+        .read(
+            toInputStream("{\"@context\": \"http://c/a/1\", \"p\": 1}", UTF_8),
+            new Document("drugs", Syntax.JSON_LD, Reading.BASE, null),
+            List.of(reading));
+    assertEquals(Term.integer(1), reading.object());
   }
 
   @Test

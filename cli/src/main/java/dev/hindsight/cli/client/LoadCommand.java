@@ -147,6 +147,10 @@ public final class LoadCommand implements Callable<Integer> {
         System.err.println(
             TextTable.printable("Skipped " + file.asText() + ": its name gives no RDF syntax."));
       }
+      for (JsonNode key : answer.path("ignoredKeys")) {
+        System.err.println(
+            TextTable.printable("Skipped the key " + key + ": no @context defines it."));
+      }
     }
     long triples = answer.path("triples").asLong();
     long skipped = answer.path("skipped").asLong();

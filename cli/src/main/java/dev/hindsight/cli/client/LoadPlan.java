@@ -30,9 +30,12 @@ final class LoadPlan {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> entries = Files.list(path)) {
       for (Path entry : entries.sorted().toList()) {
-        if (Files.isRegularFile(entry)
+        if (!Files.isDirectory(entry)
             && !nameOf(entry).startsWith(".")
             && Syntax.ofFile(nameOf(entry)) != null) {
+          // Such as a link to nothing. The others must not pass for the whole folder.
+          Usage.require(
+              Files.isRegularFile(entry) && Files.isReadable(entry), "cannot read " + entry);
           files.add(entry);
         } else {
           System.err.println(

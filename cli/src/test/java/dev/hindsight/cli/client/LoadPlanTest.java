@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LoadPlanTest {
   private static final List<String> STORES = List.of("drugs", "drugs.v2", "genes");
@@ -21,6 +24,15 @@ class LoadPlanTest {
     assertEquals(
         Map.of("drugs", List.of(upper, part), "drugs.v2", List.of(longer)),
         LoadPlan.byStore(List.of(upper, part, longer), STORES));
+  }
+
+  @Test
+  void aLinkToNothingStopsTheLoadOfItsFolder(@TempDir Path folder) throws IOException {
+    Files.createFile(folder.resolve("drugs.1.nt"));
+    Files.createSymbolicLink(folder.resolve("drugs.2.nt"), folder.resolve("gone"));
+    String message =
+        assertThrows(RuntimeException.class, () -> LoadPlan.expand(folder)).getMessage();
+    assertEquals("cannot read " + folder.resolve("drugs.2.nt"), message);
   }
 
   @Test

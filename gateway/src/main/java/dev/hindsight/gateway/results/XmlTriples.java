@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
 import java.util.regex.Pattern;
+import javax.xml.XMLConstants;
 import org.apache.jena.util.SplitIRI;
 import org.apache.jena.vocabulary.RDF;
 
@@ -28,7 +29,9 @@ final class XmlTriples implements TripleWriter {
   public void triple(Output out, Slice subject, Slice predicate, Slice object, boolean first) {
     String iri = predicate.text();
     int split = SplitIRI.splitXML10(iri);
-    if (split == iri.length() || SYNTAX_NAME.matcher(iri).matches()) {
+    if (split == iri.length()
+        || iri.substring(0, split).equals(XMLConstants.XMLNS_ATTRIBUTE_NS_URI)
+        || SYNTAX_NAME.matcher(iri).matches()) {
       throw new HindsightException(
           ErrorCode.NOT_ACCEPTABLE,
           "RDF/XML cannot carry the predicate <" + iri + ">; ask for another format");

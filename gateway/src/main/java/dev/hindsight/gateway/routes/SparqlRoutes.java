@@ -102,8 +102,8 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
           "an update cannot have default-graph-uri or named-graph-uri; name its graph with GRAPH"
               + " or WITH, and its dataset with using-graph-uri and using-named-graph-uri");
     }
-    long version = Updates.run(call, text);
-    exchange.response().json(200, Map.of("version", version));
+    Map<String, Object> answer = Updates.run(call, text);
+    exchange.response().json(200, answer);
   }
 
   private void query(Call call, String text, boolean explaining) {

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadIntake {
   private static final int HELD_QUADS = 2000;
   private static final int HELD_BYTES = 512 << 10;
-  private static final int LISTED_FILES = 1000;
 
   private final Call call;
   private final Commits commits;
@@ -38,7 +37,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
-  private final List<String> ignoredFiles = new ArrayList<>();
+  private final Omissions omissions = new Omissions();
   private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable BulkLoad bulk;
 
@@ -75,9 +74,8 @@ final class LoadIntake {
     return sinks.stream().mapToLong(sink -> sink.count).sum();
   }
 
-  /** Files in archives that were not read, up to {@link #LISTED_FILES}. */
-  List<String> ignoredFiles() {
-    return ignoredFiles;
+  Omissions omissions() {
+    return omissions;
   }
 
   /** Refuses early, and by name, what the commit would. */
@@ -174,9 +172,12 @@ final class LoadIntake {
 
     @Override
     public void ignored(String file) {
-      if (ignoredFiles.size() < LISTED_FILES) {
-        ignoredFiles.add(file);
-      }
+      omissions.file(file);
+    }
+
+    @Override
+    public void ignoredKey(String key) {
+      omissions.key(key);
     }
 
     BulkLoad.Feed feed() {

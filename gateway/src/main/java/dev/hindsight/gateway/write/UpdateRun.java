@@ -50,6 +50,7 @@ import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.update.Update;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
 final class UpdateRun {
@@ -72,10 +73,12 @@ final class UpdateRun {
   private final boolean namesStore;
   private final Reads reads;
   private final Overflow overflow;
+  private final Omissions omissions;
   private boolean last;
   private int handled;
 
-  UpdateRun(Call call, Store store, Pending pending, Overflow overflow) {
+  UpdateRun(Call call, Store store, Pending pending, Overflow overflow, Omissions omissions) {
+    this.omissions = omissions;
     this.call = call;
     this.overflow = overflow;
     this.store = store;
@@ -422,7 +425,9 @@ final class UpdateRun {
     Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
     List<Quad> quads = new ArrayList<>();
     QuadSink sink =
-        (subject, predicate, object, graph) ->
+        new QuadSink() {
+          @Override
+          public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
             quads.add(
                 pending.hold(
                     new Quad(
@@ -430,10 +435,23 @@ final class UpdateRun {
                         predicate.toTerm(),
                         object.toTerm(),
                         graph == null ? usualGraph : graph.toTerm())));
+          }
+
+          @Override
+          public void ignored(String file) {
+            omissions.file(file);
+          }
+
+          @Override
+          public void ignoredKey(String key) {
+            omissions.key(key);
+          }
+        };
     UploadedFiles.readerFor(call)
         .read(
             new ByteArrayInputStream(fetched.body()),
-            new Document(address, syntax, fetched.address().toString(), null),
+            new Document(address, syntax, fetched.address().toString(), null)
+                .delivered(fetched.delivery()),
             List.of(sink));
     return quads;
   }

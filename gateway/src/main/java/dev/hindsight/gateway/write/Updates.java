@@ -6,10 +6,12 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Json;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.writer.Write;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ public final class Updates {
 
   private final Call call;
   private final String text;
+  private final Omissions omissions = new Omissions();
   private final WriteGate gate;
   private @Nullable Parsed parsed;
 
@@ -37,9 +40,11 @@ public final class Updates {
     gate = call.backend().admission().writes();
   }
 
-  /** Takes the call through its lanes, and returns the version written. */
-  public static long run(Call call, String text) {
-    return new Updates(call, text).run();
+  /** Takes the call through its lanes, and returns its answer. */
+  public static Map<String, Object> run(Call call, String text) {
+    Updates update = new Updates(call, text);
+    Map<String, Object> answer = Json.object("version", update.run());
+    return update.omissions.isEmpty() ? answer : update.omissions.addedTo(answer);
   }
 
   private long run() {
@@ -83,7 +88,7 @@ public final class Updates {
 
   private long attempt(Commits commits, Consumer<UpdateRun> operations, Pending pending) {
     try (Overflow overflow = new Overflow(call, commits, pending)) {
-      operations.accept(new UpdateRun(call, commits.store(), pending, overflow));
+      operations.accept(new UpdateRun(call, commits.store(), pending, overflow, omissions));
       Write write = pending.toWrite();
       return overflow.hasBegun() ? overflow.commit(write) : commits.commit(write, pending);
     }

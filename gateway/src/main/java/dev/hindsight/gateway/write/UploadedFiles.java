@@ -11,6 +11,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.RdfReader;
 import dev.hindsight.rdf.Syntax;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.james.mime4j.MimeException;
+import org.apache.james.mime4j.stream.BodyDescriptor;
 import org.apache.james.mime4j.stream.EntityState;
 import org.apache.james.mime4j.stream.MimeConfig;
 import org.apache.james.mime4j.stream.MimeTokenStream;
@@ -127,6 +129,9 @@ public final class UploadedFiles {
     String type = exchange.mediaType();
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
     Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
+    Delivery delivery =
+        Delivery.of(
+            true, type, exchange.headerList(HttpHeaderNames.CONTENT_ENCODING), exchange.charset());
     InputStream body = exchange.stream();
     try {
       Fiber.await(
@@ -135,7 +140,7 @@ public final class UploadedFiles {
                 if (syntax == null) {
                   upload.readParts(body, typeHeader);
                 } else {
-                  upload.read(body, name, syntax);
+                  upload.read(body, name, syntax, delivery);
                 }
                 intake.close();
               },
@@ -154,17 +159,18 @@ public final class UploadedFiles {
                 return intake.commit(pending);
               });
       return new Result(
-          Json.object(
-              "version",
-              version,
-              "triples",
-              intake.count(),
-              "skipped",
-              upload.rejects.size(),
-              "rejects",
-              upload.rejects,
-              "ignoredFiles",
-              intake.ignoredFiles()),
+          intake
+              .omissions()
+              .addedTo(
+                  Json.object(
+                      "version",
+                      version,
+                      "triples",
+                      intake.count(),
+                      "skipped",
+                      upload.rejects.size(),
+                      "rejects",
+                      upload.rejects)),
           upload.created);
     } finally {
       intake.abort();
@@ -205,9 +211,9 @@ public final class UploadedFiles {
                     .body()));
   }
 
-  private void read(InputStream file, String name, Syntax syntax) {
+  private void read(InputStream file, String name, Syntax syntax, Delivery delivery) {
     if (content == null) {
-      parse(file, name, syntax);
+      parse(file, name, syntax, delivery);
       return;
     }
     MessageDigest digest = TokenSecrets.newDigest();
@@ -218,7 +224,7 @@ public final class UploadedFiles {
             // A parser may stop, and close its input, before the end.
           }
         };
-    parse(digested, name, syntax);
+    parse(digested, name, syntax, delivery);
     try {
       digested.transferTo(OutputStream.nullOutputStream());
     } catch (IOException broken) {
@@ -228,18 +234,12 @@ public final class UploadedFiles {
     content.update(digest.digest(syntax.mediaType().getBytes(UTF_8)));
   }
 
-  private void parse(InputStream file, String name, Syntax syntax) {
-    long goodBefore = intake.count();
-    int badBefore = rejects.size();
+  private void parse(InputStream file, String name, Syntax syntax, Delivery delivery) {
     readerFor(call)
         .read(
             file,
-            new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels),
+            new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels, delivery),
             intake.sinks());
-    if (intake.count() == goodBefore && rejects.size() > badBefore) {
-      throw new HindsightException(
-          ErrorCode.BAD_DATA, "no line is good; the first is " + rejects.get(badBefore));
-    }
   }
 
   private void reject(String problem) {
@@ -272,9 +272,7 @@ public final class UploadedFiles {
             && parts.getField().getName().equalsIgnoreCase("Content-Disposition")) {
           name = fileName((RawField) parts.getField()).orElse(name);
         } else if (state == EntityState.T_BODY) {
-          hasFile |=
-              readPart(
-                  parts.getDecodedInputStream(), parts.getBodyDescriptor().getMimeType(), name);
+          hasFile |= readPart(parts.getDecodedInputStream(), parts.getBodyDescriptor(), name);
         }
       }
     } catch (IOException | MimeException bad) {
@@ -287,7 +285,7 @@ public final class UploadedFiles {
   }
 
   /** Says whether the part was a file. A browser sends an empty one for an input left unused. */
-  private boolean readPart(InputStream part, String type, @Nullable String fileName)
+  private boolean readPart(InputStream part, BodyDescriptor head, @Nullable String fileName)
       throws IOException {
     PushbackInputStream body = new PushbackInputStream(part);
     int first = body.read();
@@ -300,7 +298,8 @@ public final class UploadedFiles {
       return false;
     }
     String name = Objects.requireNonNullElse(fileName, "a part");
-    read(body, name, syntaxOf(format, type, name));
+    String type = head.getMimeType();
+    read(body, name, syntaxOf(format, type, name), Delivery.of(true, type, "", head.getCharset()));
     return true;
   }
 

@@ -220,10 +220,12 @@ class AnswerTest {
     }
   }
 
-  @Test
-  void rdfXmlRefusesAPredicateThatWouldBeReadAsAnother() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"http://www.w3.org/1999/02/22-rdf-syntax-ns#li", "http://www.w3.org/2000/xmlns/a"})
+  void rdfXmlRefusesAPredicateThatWouldBeReadAsAnother(String predicate) {
     Slice subject = new Slice().set(SUBJECT);
-    Slice item = new Slice().set(Term.iri("http://www.w3.org/1999/02/22-rdf-syntax-ns#li"));
+    Slice item = new Slice().set(Term.iri(predicate));
     assertThrows(
         HindsightException.class,
         () -> new XmlTriples().triple(new Output(), subject, item, subject, true));

@@ -1,0 +1,10 @@
+# Numbers in JSON literals changed
+
+Status: fixed
+
+- **Found by** a tester of loading.
+- **How it showed.** -122.4194 was stored as `-1e02`.
+- **Cause.** Titanium's canonicalizer rounds.
+- **Fix.** `JsonLdLiterals` writes JSON literals and numbers as text before Titanium sees them.
+- **Test.** `JsonLdValuesTest`
+- **Notes.** The W3C toRdf tests that need no option gave 421 of 443 before. Four more pass since a remote context may name another by a relative address.
