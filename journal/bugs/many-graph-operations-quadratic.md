@@ -8,4 +8,4 @@ Found by a tester. 8,000 `CREATE`s with inserts took 62 s, and 1,000 took 0.6 s.
 
 **Fix.** It uses the index by graph where that gives fewer quads.
 
-**Test.** `OverlayOperatorTest`.
+**Test.** `ManyGraphOperationsTest`.

@@ -9,3 +9,7 @@ Found by a tester. After a replacement with thousands of predicates under a clai
 **Fix.** Every graph that gets quads, of a small write or a load, passes `SplitWrite.homeForInsert`, which renews its claim if the write empties its store. A record also says which stores' homes it relied on, so a load that loses a race with `DROP ALL` is split again.
 
 **Test.** `GraphHomesTest.aPrefixThatIsStillUsedOutlastsAReplacementAndARollback`.
+
+**Folders that have the fault.** `StrayGraphs` reads, once, each store that 0.2.0 emptied, and lists the graphs that it finds without a home. Triples that later went to the default store under such a name are moved to join it.
+If someone has since filled that name in a third store, either move would show data to new readers. The gateway then logs the name, and repairs it at a later start, once that graph is empty.
+The test is `GraphHomesTest.graphsThatAnEarlierReleaseLeftWithoutAHomeComeBackAtTheNextStart`.

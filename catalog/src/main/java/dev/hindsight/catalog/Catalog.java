@@ -200,12 +200,14 @@ public final class Catalog {
     for (int shard : record.shards()) {
       newLastCommits[shard] = version + 1;
     }
+    GraphHomes newHomes = homes.after(record, layout);
     PMap<String, String> newSettings = settings;
     for (CommitRecord.GraphHome home : record.graphs()) {
       if (home.graph().equals(CommitRecord.GraphHome.EMPTIED)) {
         newSettings = newSettings.plus(EMPTIED + home.store(), Long.toString(version + 1));
       } else if (home.graph().equals(CommitRecord.GraphHome.TIDY)) {
         newSettings = newSettings.plus(TIDY + home.store(), "true");
+        newSettings = ReleasedPrefixes.noting(newSettings, homes, newHomes, version + 1);
       }
     }
     Summary newSummary = summary;
@@ -220,7 +222,7 @@ public final class Catalog {
         version + 1,
         layout,
         newLastCommits,
-        homes.after(record, layout),
+        newHomes,
         newSummary,
         newStatistics,
         record.carried().length == 0 || settings.containsKey(HISTORY)

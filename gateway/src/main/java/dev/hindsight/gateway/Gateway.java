@@ -33,6 +33,7 @@ import dev.hindsight.gateway.routes.Metrics;
 import dev.hindsight.gateway.routes.Probes;
 import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.Router;
+import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
@@ -206,6 +207,8 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
+    int place = Math.max(0, gateways.indexOf(network.self()));
+    probes.unreadyWhile(new StrayGraphs(backend, network.loops().next(), chores, place)::holdsBack);
     chores.scheduleWithFixedDelay(
         news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(

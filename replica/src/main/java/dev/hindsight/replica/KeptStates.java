@@ -12,9 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,12 +58,12 @@ final class KeptStates {
   /**
    * A state as a peer is told of it.
    *
-   * @param keptMillis when it was first kept
+   * @param age for how long it has been kept
    * @param files the place of each among the loan's files, by name
    */
-  record Lent(long from, long to, long keptMillis, Map<String, Integer> files) {
+  record Lent(long from, long to, Duration age, Map<String, Integer> files) {
     void encode(Encoder out) {
-      out.number(from).number(to).number(keptMillis);
+      out.number(from).number(to).number(age.toSeconds());
       out.list(files.entrySet(), (_, file) -> out.string(file.getKey()).number(file.getValue()));
     }
 
@@ -73,16 +71,22 @@ final class KeptStates {
       return new Lent(
           in.number(),
           in.number(),
-          in.number(),
+          Duration.ofSeconds(in.number()),
           in.list(_ -> Map.entry(new Loans.Item(in.string(), 0).name(), in.natural())).stream()
               .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
   }
 
   private final Path folder;
+  private final RunningAges ages;
   private boolean unsynced;
 
   KeptStates(Path folder) {
+    this(folder, System::nanoTime);
+  }
+
+  KeptStates(Path folder, LongSupplier nanos) {
+    ages = new RunningAges(nanos);
     this.folder = folder;
   }
 
@@ -128,8 +132,7 @@ final class KeptStates {
         }
         own.put(file.getFileName().toString(), place);
       }
-      lent.add(
-          new Lent(state.from, state.to, Files.getLastModifiedTime(state.path).toMillis(), own));
+      lent.add(new Lent(state.from, state.to, ages.of(state.path), own));
     }
     return lent;
   }
@@ -152,10 +155,12 @@ final class KeptStates {
         files.fetch(draft.resolve(file.getKey()), file.getValue());
         Folders.sync(draft.resolve(file.getKey()));
       }
-      Files.setLastModifiedTime(draft, FileTime.fromMillis(state.keptMillis));
       Folders.sync(draft);
       Files.move(draft, kept, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
+      synchronized (this) {
+        ages.set(kept, state.age);
+      }
       state.files.forEach((name, file) -> files.found(file, kept.resolve(name)));
     } catch (IOException | UncheckedIOException | HindsightException failure) {
       LOG.warn("A peer's state at version {} is not kept: {}", state.to, failure.getMessage());
@@ -205,11 +210,12 @@ final class KeptStates {
       Path path = states.get(i).path;
       long free = freeBytes.getAsLong();
       if (states.size() - i > MOST_KEPT
-          || Files.getLastModifiedTime(path).toInstant().plus(LONGEST).isBefore(Instant.now())
+          || ages.of(path).compareTo(LONGEST) > 0
           || free < LEAST_FREE_SHARE * (double) diskBytes
           || (free < diskBytes / 2 && takeMoreThan(free, states.subList(i, states.size())))) {
         OWN_BYTES.remove(folder);
         Folders.delete(path);
+        ages.forget(path);
       } else if (unsynced && Files.exists(path.resolve(MANIFEST))) {
         for (Path part : List.of(path.resolve(MANIFEST), path, folder, folder.resolve(".."))) {
           Folders.sync(part);

@@ -19,8 +19,10 @@ import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,6 +52,12 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final PastReadings readings;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-files-", 0).factory());
+
+  /**
+   * A load may be applied or dropped while it is still being prepared. Its late record must not be
+   * the last, or the log would be kept for it.
+   */
+  private final Set<WriteId> undecidedLoads = new HashSet<>();
 
   private Map<WriteId, WritePart> staged = new HashMap<>();
   private volatile long lastLoadVersion;
@@ -131,6 +139,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
       return log.append(new LogEntry.Staged(id, batch));
     }
     pin(id, batch);
+    synchronized (undecidedLoads) {
+      undecidedLoads.add(id);
+    }
     return Blocking.run(threads, () -> prepare(batch, nodes))
         .thenCompose(_ -> logStaged(id, batch));
   }
@@ -147,14 +158,27 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private CompletableFuture<Void> logStaged(WriteId id, WritePart batch) {
-    CompletableFuture<Void> held = log.append(new LogEntry.Staged(id, batch));
+    CompletableFuture<Void> held;
+    synchronized (undecidedLoads) {
+      held = log.append(new LogEntry.Staged(id, batch));
+      if (!undecidedLoads.contains(id)) {
+        log.append(new LogEntry.Dropped(id));
+      }
+    }
     log.sync();
     return held;
   }
 
+  private void logDecision(WriteId id, LogEntry entry) {
+    synchronized (undecidedLoads) {
+      undecidedLoads.remove(id);
+      log.append(entry);
+    }
+  }
+
   @Override
   public void drop(WriteId id) {
-    log.append(new LogEntry.Dropped(id));
+    logDecision(id, new LogEntry.Dropped(id));
     shelf.unpin(id);
   }
 
@@ -187,7 +211,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private void storeAndLog(Commit commit, Decoded decoded) {
     try {
       store(commit, decoded);
-      log.append(new LogEntry.Applied(commit));
+      logDecision(commit.link().id(), new LogEntry.Applied(commit));
     } catch (RuntimeException | Error cause) {
       failure.complete(HindsightException.of(cause));
       throw cause;

@@ -2,10 +2,15 @@ package dev.hindsight.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +40,21 @@ class KeptStatesTest {
     assertEquals("7", keptAt(node.resolve("a"), 10));
     assertEquals("3, 4", keptAt(node.resolve("c"), 10));
     assertEquals("none", keptAt(node.resolve("a"), 4));
+  }
+
+  @Test
+  void aStateLastsSevenDaysOfRunningWhateverTheClockSays(@TempDir Path folder) throws IOException {
+    segment(folder.resolve("1-1"), "old", 1);
+    Files.setLastModifiedTime(folder.resolve("1-1"), FileTime.fromMillis(0));
+    for (String left : List.of("1", "none")) {
+      AtomicLong nanos = new AtomicLong();
+      KeptStates kept = new KeptStates(folder, nanos::get);
+      kept.maintain(() -> 90 * GIB, 100 * GIB);
+      nanos.set(Duration.ofDays(4).toNanos());
+      kept.maintain(() -> 90 * GIB, 100 * GIB);
+      assertEquals(left, kept.describe());
+    }
+    assertEquals(List.of(), Folders.list(folder));
   }
 
   private static String keptAt(Path folder, long freeGib) throws IOException {

@@ -104,6 +104,9 @@ final class RestoredHomes {
                     .filter(
                         graph ->
                             only == null
+                                || (only.equals(store)
+                                    && !graph.startsWith("_:")
+                                    && presentHomes.apply(graph) == null)
                                 || (present.graphs().containsKey(store)
                                     && presentHomes.apply(graph) == null
                                     && claims.stream()

@@ -2,14 +2,21 @@ package dev.hindsight.conformance.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.cli.Main;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -142,12 +149,53 @@ class GraphHomesTest {
     }
   }
 
+  /** Release 0.2.0 could give up a store's prefix and keep its graphs. */
+  private void losePrefixesOfB() {
+    LedgerClient ledger = cluster.ledger();
+    Catalog catalog = ledger.snapshot().join();
+    CommitRecord record =
+        CommitRecord.builder().empty(1).build(new WriteId(catalog.version(), 7, 7));
+    Command commit =
+        new Command.Commit(record, catalog.layout().epoch(), List.of(), null, "", List.of());
+    assertInstanceOf(Outcome.Committed.class, ledger.submit(commit).join());
+  }
+
+  @Test
+  void graphsThatAnEarlierReleaseLeftWithoutAHomeComeBackAtTheNextStart() throws Exception {
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    insert(client, "", "urn:doc:2").ok();
+    losePrefixesOfB();
+    assertEquals(404, client.get("/data?graph=urn:doc:1").status());
+    client.update("INSERT DATA { GRAPH <urn:doc:2> { <urn:later> <urn:p> <urn:o> } }").ok();
+    assertEquals(1, quadsOf(client, "a"));
+    cluster.close();
+    start();
+    assertEquals(List.of(0L, 3L), List.of(quadsOf(client, "a"), quadsOf(client, "b")));
+    assertEquals(1, client.rows("SELECT * { GRAPH <urn:doc:1> { ?s ?p ?o } }").size());
+    assertEquals(2, client.rows("SELECT * { GRAPH <urn:doc:2> { ?s ?p ?o } }").size());
+    client.update("DROP GRAPH <urn:doc:1> ; DROP GRAPH <urn:doc:2>").ok();
+    assertEquals(List.of(), client.quads());
+    assertFalse(cluster.ledger().snapshot().join().mayHoldStrays(1));
+  }
+
+  @Test
+  void aRollbackBringsBackAPrefixThatAWrongReplacementGaveUp() {
+    claim();
+    long good = version(insert(client, "", "urn:doc:1"));
+    replaceB("<urn:wrong> <urn:p> <urn:o> .");
+    client.send("POST", "/rollback?store=b&to=" + good).ok();
+    insert(client, "", "urn:doc:2").ok();
+    assertEquals(2, quadsOf(client, "b"));
+  }
+
   @Test
   void aLimitedTokensDeleteGivesNoNameAHome() {
-    Client root = cluster.gateway("root-secret", List.of(), List.of()).token("root-secret");
+    Client guarded = cluster.gateway("root-secret", List.of(), List.of());
+    Client root = guarded.token("root-secret");
     String order = "{\"name\": \"ann\", \"write\": [\"a\"]}";
     Client ann =
-        root.token(
+        guarded.token(
             root.send("POST", "/tokens", "application/json", order)
                 .ok()
                 .json()
@@ -214,6 +262,9 @@ class GraphHomesTest {
     insert(client, "", "urn:doc:ofA").ok();
     claim();
     insert(client, "", "urn:doc:ofB").ok();
+    client
+        .send("POST", "/update?store=b", "application/sparql-update", "CREATE GRAPH <urn:empty>")
+        .ok();
     assertEquals(0, run(client.url(), "backup", folder.resolve("saved")));
     try (SmallCluster second = new SmallCluster(folder.resolve("second"))) {
       Client target = second.gateway();
@@ -221,7 +272,8 @@ class GraphHomesTest {
         assertEquals(0, run(target.url(), "restore", "--store", store, folder.resolve("saved")));
       }
       insert(target, "", "urn:doc:later").ok();
-      assertEquals(List.of(1L, 2L), List.of(quadsOf(target, "a"), quadsOf(target, "b")));
+      insert(target, "", "urn:empty").ok();
+      assertEquals(List.of(1L, 3L), List.of(quadsOf(target, "a"), quadsOf(target, "b")));
     }
   }
 

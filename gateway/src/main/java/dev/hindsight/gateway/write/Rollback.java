@@ -1,14 +1,18 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReleasedPrefixes;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -61,10 +65,21 @@ public final class Rollback {
               Stream.generate(() -> CompletableFuture.runAsync(reader, call.backend().workers()))
                   .limit(SHARDS_AT_ONCE)
                   .toArray(CompletableFuture<?>[]::new)));
+      reclaim(call, ReleasedPrefixes.after(catalog, store.id(), version), load.filledGraphs());
       call.renewCatalog();
       return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {
       load.abort();
+    }
+  }
+
+  /** Later graphs under a prefix must go where they went before the write that is undone. */
+  private static void reclaim(Call call, List<GraphHomes.Claim> released, List<Term> graphs) {
+    for (GraphHomes.Claim claim : released) {
+      if (call.catalog().homes().allows(claim)
+          && Fiber.inOneGo(graphs.size(), () -> graphs.stream().anyMatch(claim.prefix()::covers))) {
+        Fiber.await(call.backend().writer().claim(claim));
+      }
     }
   }
 }

@@ -1,0 +1,66 @@
+package dev.hindsight.replica;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For how long a node has run with each of some folders. No wrong clock makes one seem older. The
+ * seconds are in a file beside the folder, and losing it only makes that younger. For one thread at
+ * a time.
+ */
+final class RunningAges {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningAges.class);
+  private static final Duration SAVED_EVERY = Duration.ofMinutes(10);
+
+  private record Saved(Duration age, long nanos) {}
+
+  private final LongSupplier nanos;
+  private final Map<Path, Saved> saved = new HashMap<>();
+
+  RunningAges(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  /** It must be asked often, since that is when it is saved. */
+  Duration of(Path folder) {
+    Saved last = saved.computeIfAbsent(folder, _ -> new Saved(read(folder), nanos.getAsLong()));
+    Duration since = Duration.ofNanos(nanos.getAsLong() - last.nanos);
+    if (since.compareTo(SAVED_EVERY) >= 0) {
+      set(folder, last.age.plus(since));
+    }
+    return last.age.plus(since);
+  }
+
+  void set(Path folder, Duration age) {
+    saved.put(folder, new Saved(age, nanos.getAsLong()));
+    try {
+      Files.writeString(fileOf(folder), Long.toString(age.toSeconds()));
+    } catch (IOException failure) {
+      LOG.debug("The age of {} is not saved: {}", folder, failure.getMessage());
+    }
+  }
+
+  void forget(Path folder) throws IOException {
+    saved.remove(folder);
+    Files.deleteIfExists(fileOf(folder));
+  }
+
+  private static Duration read(Path folder) {
+    try {
+      return Duration.ofSeconds(Integer.parseUnsignedInt(Files.readString(fileOf(folder))));
+    } catch (IOException | NumberFormatException _) {
+      return Duration.ZERO;
+    }
+  }
+
+  private static Path fileOf(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".age");
+  }
+}
