@@ -99,4 +99,20 @@ class BackupTest {
           quads(url));
     }
   }
+
+  @Test
+  void aWriteInTheBackupIsNotAppliedAgainAfterARestore() throws IOException {
+    Path backup = folder.resolve("backup");
+    String insert = "INSERT DATA { [] <urn:p> 1 }";
+    try (TestCluster old = TestCluster.up("--nodes=1", "--replicas=1")) {
+      succeeds("update", "--url=" + old.gateway(), "--idempotency-key=once", insert);
+      succeeds("backup", "--url=" + old.gateway(), backup);
+    }
+    try (TestCluster fresh = TestCluster.up("--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      succeeds("restore", url, backup);
+      succeeds("update", url, "--idempotency-key=once", insert);
+      assertEquals(1, quads(url).size());
+    }
+  }
 }

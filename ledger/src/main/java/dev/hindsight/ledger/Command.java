@@ -122,6 +122,11 @@ public sealed interface Command {
   /** Ends the waiver of a store that has confirmed the ledger. The leader sends it. */
   record Readmit(int store) implements Command {}
 
+  /**
+   * Takes over the keys of a {@link KeyTable}, whose writes have been restored. It takes a version.
+   */
+  record Remember(byte[] keys) implements Command {}
+
   /** Says, by shard, a commit that a majority of its voters has synced. Writers send it. */
   record Confirmed(Map<Integer, Long> commits) implements Command {}
 
@@ -151,9 +156,10 @@ public sealed interface Command {
    *
    * @param mark its era and its least version. The replicas have noted it, so no later rebuild
    *     comes to the same versions
+   * @param keys those of a {@link KeyTable}
    * @param drops by shard, the version that dropped it, where that is known
    */
-  record Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived) {}
+  record Renewal(Mark mark, Map<Integer, Long> drops, List<String> waived, byte[] keys) {}
 
   /**
    * A slice of an encoded {@link Restore}, which may be too long for one command. They are sent in
@@ -163,6 +169,9 @@ public sealed interface Command {
 
   /** An idempotency key as in {@link Commit}, and the version that its write got. */
   record UsedKey(String key, long version) {
+    /** Of a write that only the rebuild finishes. */
+    public static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
     public void encode(Encoder out) {
       out.string(key).number(version);
     }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     node has are brought up to date by {@code moreHomes}
  * @param moreHomes encoded records, oldest first
  * @param proofs null unless they were asked for
+ * @param keys they come only with proofs of all their writes, since a rebuild must not keep a key
+ *     and drop its write
  */
 public record Dossier(
     Mark mark,
@@ -37,9 +39,10 @@ public record Dossier(
     List<Change.Setting> lasting,
     byte[] allHomes,
     List<byte[]> moreHomes,
-    @Nullable Proofs proofs) {
+    @Nullable Proofs proofs,
+    @Nullable KeyTable keys) {
   public static final Dossier EMPTY =
-      new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null);
+      new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null, null);
 
   /** Settings with such keys outlive a rebuild, which ends all others. */
   public static final String LASTING_PREFIX = "revoked-root/";
@@ -48,20 +51,33 @@ public record Dossier(
    * What a node asks a member.
    *
    * @param homesThrough the mark of the homes that the node has, or {@link Mark#NONE} for all
+   * @param keysThrough the same for idempotency keys, or null if it keeps none
    * @param leastVersion a member that has not applied it leaves the answer to another
    */
   public record Request(
-      String node, Testimony testimony, Mark homesThrough, long leastVersion, boolean proofs) {
+      String node,
+      Testimony testimony,
+      Mark homesThrough,
+      long leastVersion,
+      boolean proofs,
+      @Nullable Mark keysThrough) {
     public Encoder encode(Encoder out) {
-      return homesThrough
+      homesThrough
           .encode(testimony.encode(out.string(node)))
           .number(leastVersion)
-          .bool(proofs);
+          .bool(proofs)
+          .bool(keysThrough != null);
+      return keysThrough == null ? out : keysThrough.encode(out);
     }
 
     public static Request decode(Decoder in) {
       return new Request(
-          in.string(), Testimony.decode(in), Mark.decode(in), in.number(), in.bool());
+          in.string(),
+          Testimony.decode(in),
+          Mark.decode(in),
+          in.number(),
+          in.bool(),
+          in.bool() ? Mark.decode(in) : null);
     }
   }
 
@@ -98,7 +114,11 @@ public record Dossier(
   }
 
   public Dossier with(byte[] all, List<byte[]> more, @Nullable Proofs others) {
-    return new Dossier(mark, layout, drops, lasting, all, more, others);
+    return new Dossier(mark, layout, drops, lasting, all, more, others, null);
+  }
+
+  public Dossier with(@Nullable KeyTable table) {
+    return new Dossier(mark, layout, drops, lasting, allHomes, moreHomes, proofs, table);
   }
 
   /** With all homes if {@code moreHomes} is null, which takes a while. */
@@ -114,7 +134,8 @@ public record Dossier(
             .toList(),
         moreHomes == null ? encode(catalog.homes(), catalog.layout()) : new byte[0],
         requireNonNullElse(moreHomes, List.of()),
-        proofs);
+        proofs,
+        null);
   }
 
   public static Map<Integer, Long> dropsIn(Catalog catalog) {
@@ -144,6 +165,7 @@ public record Dossier(
     return catalog.homes();
   }
 
+  /** The encoding runs to the end of its input, so nothing may follow it. */
   public Encoder encode(Encoder out) {
     layout.encode(mark.encode(out));
     ByShard.encode(out, drops)
@@ -151,7 +173,10 @@ public record Dossier(
         .bytes(allHomes)
         .list(moreHomes, Encoder::bytes)
         .bool(proofs != null);
-    return proofs == null ? out : proofs.encode(out);
+    if (proofs != null) {
+      proofs.encode(out);
+    }
+    return keys == null ? out : keys.encode(out);
   }
 
   public static Dossier decode(Decoder in) {
@@ -162,6 +187,7 @@ public record Dossier(
         in.list(_ -> new Change.Setting(in.string(), in.string())),
         in.bytes(),
         in.list(Decoder::bytes),
-        in.bool() ? Proofs.decode(in) : null);
+        in.bool() ? Proofs.decode(in) : null,
+        in.hasMore() ? KeyTable.decode(in) : null);
   }
 }

@@ -57,6 +57,9 @@ public interface LedgerClient extends AutoCloseable {
   /** What a replica node keeps for the ledger. The member also weighs the node's testimony. */
   CompletableFuture<Dossier> dossier(Dossier.Request request);
 
+  /** The idempotency keys of the writes up to a version, as a {@link KeyTable} has them. */
+  CompletableFuture<byte[]> keys(long version);
+
   /** Changes are heard as snapshots bring them, so an idle process hears nothing. */
   void listen(CommitListener listener);
 

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.SealedFile;
@@ -19,9 +20,10 @@ import org.slf4j.LoggerFactory;
  * one too, so a damaged part counts as missing. Methods that write may block.
  *
  * <pre>
- * dossier   the furthest mark, and all but the other two parts
+ * dossier   the furthest mark, and all but the other parts
  * homes     the home of every graph, as of a mark
  * proofs    the commits that some shard had yet to confirm
+ * keys/     see {@link KeyFiles}
  * </pre>
  */
 final class DossierFiles {
@@ -31,6 +33,7 @@ final class DossierFiles {
   private static final SealedFile PROOFS = new SealedFile("hindsight-proofs", 1);
 
   private final Path folder;
+  private final KeyFiles keys;
   private volatile Mark furthest = Mark.NONE;
   private volatile Dossier kept = Dossier.EMPTY;
 
@@ -42,6 +45,7 @@ final class DossierFiles {
 
   DossierFiles(Path folder) {
     this.folder = folder;
+    keys = new KeyFiles(folder.resolve("keys"));
     Decoder in = read(DOSSIER, "dossier");
     if (in != null) {
       furthest = Mark.decode(in);
@@ -72,6 +76,14 @@ final class DossierFiles {
   private Dossier.Proofs proofs() {
     Decoder in = read(PROOFS, "proofs");
     return in == null ? Dossier.Proofs.NONE : Dossier.Proofs.decode(in);
+  }
+
+  KeyFiles keys() {
+    return keys;
+  }
+
+  Layout layout() {
+    return kept.layout();
   }
 
   Mark furthest() {
@@ -114,6 +126,9 @@ final class DossierFiles {
       provenAt = proofs.version();
       provesNothing = proofs.links().isEmpty();
     }
+    if (answer.keys() != null) {
+      keys.note(answer.keys());
+    }
     Mark mark = answer.mark().version() >= furthest.version() ? answer.mark() : furthest;
     if (answer.allHomes().length > 0) {
       HOMES.write(folder.resolve("homes"), answer.with(answer.allHomes(), List.of(), null)::encode);
@@ -139,6 +154,10 @@ final class DossierFiles {
 
   /** All of it, for a rebuild. */
   synchronized Dossier whole() {
+    return withHomes().with(keys.whole());
+  }
+
+  private Dossier withHomes() {
     Decoder in = homesBase == null ? null : read(HOMES, "homes");
     Dossier base = in == null ? Dossier.EMPTY : Dossier.decode(in);
     return base.mark().equals(homesBase)

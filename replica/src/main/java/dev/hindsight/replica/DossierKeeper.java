@@ -86,7 +86,7 @@ final class DossierKeeper implements AutoCloseable {
         fetch(
             due.stream().mapToLong(Wish::fact).max().orElse(0),
             world.timers().nowMillis() >= dueMillis || due.stream().anyMatch(Wish::proofs),
-            due.isEmpty() && files.addedBytes() > MOST_ADDED_BYTES);
+            due.isEmpty());
         due.forEach(wish -> wish.met.complete(true));
       } catch (IOException | InterruptedException | RuntimeException failure) {
         LOG.debug("no dossier yet: {}", failure.toString());
@@ -101,7 +101,12 @@ final class DossierKeeper implements AutoCloseable {
     wishes.forEach(wish -> wish.met.cancel(false));
   }
 
-  private void fetch(long fact, boolean proofs, boolean allHomes) throws IOException {
+  /** Only at leisure does it ask for all of something in place of many additions. */
+  private void fetch(long fact, boolean proofs, boolean atLeisure) throws IOException {
+    boolean allHomes = atLeisure && files.addedBytes() > MOST_ADDED_BYTES;
+    Mark keys = atLeisure && files.keys().isScattered() ? Mark.NONE : files.keys().through();
+    boolean keepsKeys =
+        files.layout().epoch() == 0 || KeyFiles.areKeptBy(world.network().self(), files.layout());
     long era = files.noted().era();
     asked =
         world
@@ -112,7 +117,8 @@ final class DossierKeeper implements AutoCloseable {
                     testimony.get(),
                     allHomes ? Mark.NONE : files.homesThrough(),
                     fact,
-                    proofs));
+                    proofs,
+                    keepsKeys ? keys : null));
     if (closed) {
       asked.cancel(false);
     }
@@ -125,8 +131,11 @@ final class DossierKeeper implements AutoCloseable {
               .distinct()
               .count();
       dueMillis =
-          world.timers().nowMillis() + Math.max(ROUND_MILLIS, nodes * ROUND_MILLIS_PER_NODE);
-    } else if (answer.mark().era() != era) {
+          world.timers().nowMillis()
+              + Math.max(ROUND_MILLIS, keepsKeys ? 0 : nodes * ROUND_MILLIS_PER_NODE);
+    }
+    if ((!proofs && answer.mark().era() != era)
+        || (!keepsKeys && KeyFiles.areKeptBy(world.network().self(), answer.layout()))) {
       dueMillis = Long.MIN_VALUE;
     }
   }

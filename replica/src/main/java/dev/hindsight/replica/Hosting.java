@@ -179,6 +179,10 @@ final class Hosting implements AutoCloseable {
     }
     host(layout);
     for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(layout)) {
+      boolean succeeded = new Successors(world.network(), layout).hold(shard);
+      if (!succeeded && isHere(shard)) {
+        continue;
+      }
       if (holdsLostCommits(shard.id())) {
         LOG.warn("shard {} is kept: it has commits that the ledger lacks", shard.id());
         kept.add(shard.id());
@@ -191,8 +195,10 @@ final class Hosting implements AutoCloseable {
         shards = next;
         hosted.stop().join();
       }
-      LOG.info("deleting shard {}, which this node no longer holds", shard.id());
-      Folders.delete(folderOf(shard.id()));
+      if (succeeded) {
+        LOG.info("deleting shard {}, which this node no longer holds", shard.id());
+        Folders.delete(folderOf(shard.id()));
+      }
     }
   }
 
@@ -244,6 +250,7 @@ final class Hosting implements AutoCloseable {
         dossier.furthest().version(),
         dossier.homesThrough().equals(Mark.NONE) ? -1 : dossier.noted().version(),
         dossier.provenAt(),
+        dossier.keys().through().version(),
         found);
   }
 

@@ -46,8 +46,8 @@ record Inventory(
     Map<Term, Spread> predicates) {
   private static final int ROWS = 4096;
 
-  /** A node answers for all its shards in one message. */
-  private static final int MOST_KEYS = 4096;
+  /** Of the keys that no dossier has yet. A node answers for all its shards in one message. */
+  private static final int MOST_KEYS = 65_536;
 
   /** The namespaces of a predicate's subjects and objects, and how many quads have it. */
   record Spread(Namespaces subjects, Namespaces objects, long quads) {
@@ -84,7 +84,8 @@ record Inventory(
             if (sought.contains(commit.link().id())) {
               recent.add(commit.link());
             }
-            if (survey.contents() && !commit.batch().idempotencyKey().isEmpty()) {
+            if (commit.link().version() > survey.keysAfter()
+                && !commit.batch().idempotencyKey().isEmpty()) {
               keys.add(
                   new Command.UsedKey(commit.batch().idempotencyKey(), commit.link().version()));
               if (keys.size() > MOST_KEYS) {
@@ -96,7 +97,7 @@ record Inventory(
     long applied = disk.applied();
     Inventory inventory =
         new Inventory(
-            new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
+            new ReplicaReport(shard, applied, recent, staged.keySet(), new ArrayList<>(keys)),
             strays,
             new FoundGraphs(),
             new FoundGraphs(),
@@ -105,6 +106,12 @@ record Inventory(
       inventory.add(disk.view(applied), inventory.graphs);
       for (WriteId id : survey.writes()) {
         WritePart batch = staged.get(id);
+        if (batch != null && !batch.idempotencyKey().isEmpty()) {
+          inventory
+              .report
+              .keys()
+              .add(new Command.UsedKey(batch.idempotencyKey(), Command.UsedKey.UNKNOWN_VERSION));
+        }
         if (batch != null) {
           disk.preview(batch, view -> inventory.add(view, inventory.stagedGraphs));
         }

@@ -18,6 +18,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin;
@@ -51,14 +52,22 @@ public final class LedgerRebuild {
    * @param furthest the version of the furthest mark that it has noted
    * @param notedAt the version of its dossier, or -1 if it has none
    * @param provenAt that of the dossier's proofs
+   * @param keyedAt that of its idempotency keys
    */
-  record Answer(Layout layout, long furthest, long notedAt, long provenAt, List<Inventory> shards) {
+  record Answer(
+      Layout layout,
+      long furthest,
+      long notedAt,
+      long provenAt,
+      long keyedAt,
+      List<Inventory> shards) {
     byte[] encode() {
       Encoder out = new Encoder();
       layout.encode(out);
       return out.number(furthest)
           .signed(notedAt)
           .number(provenAt)
+          .number(keyedAt)
           .list(shards, (_, shard) -> shard.encode(out))
           .toBytes();
     }
@@ -66,7 +75,12 @@ public final class LedgerRebuild {
     static Answer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
       return new Answer(
-          Layout.decode(in), in.number(), in.signed(), in.number(), in.list(Inventory::decode));
+          Layout.decode(in),
+          in.number(),
+          in.signed(),
+          in.number(),
+          in.number(),
+          in.list(Inventory::decode));
     }
   }
 
@@ -125,6 +139,7 @@ public final class LedgerRebuild {
     admin.requireStopped(reports(answers).toList());
     Dossier.Proofs proofs =
         requireNonNullElse(newest(answers, Answer::provenAt).proofs(), Dossier.Proofs.NONE);
+    KeyTable keys = requireNonNullElse(newest(answers, Answer::keyedAt).keys(), KeyTable.NONE);
     Mark mark =
         admin.markAfter(
             LongStream.concat(
@@ -156,7 +171,11 @@ public final class LedgerRebuild {
             .distinct()
             .toList();
     List<Inventory> shards =
-        inventories(survey(new ReplicaRequest.Survey(true, true, committed))).toList();
+        inventories(
+                survey(
+                    new ReplicaRequest.Survey(
+                        true, true, committed, Map.of(), List.of(), keys.through().version())))
+            .toList();
     admin.rebuild(
         layout,
         shards.stream().map(shard -> shard.report().knowing(proven)).toList(),
@@ -164,7 +183,7 @@ public final class LedgerRebuild {
         settings.isEmpty()
             ? settings
             : Stream.concat(dossier.lasting().stream(), settings.stream()).toList(),
-        new Command.Renewal(mark, dossier.drops(), List.copyOf(absent.stores())));
+        new Command.Renewal(mark, dossier.drops(), List.copyOf(absent.stores()), keys.keys()));
     return (long) staged.size() - committed.size();
   }
 

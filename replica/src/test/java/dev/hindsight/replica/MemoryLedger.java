@@ -97,6 +97,11 @@ final class MemoryLedger implements LedgerClient {
   }
 
   @Override
+  public CompletableFuture<byte[]> keys(long version) {
+    throw new UnsupportedOperationException("only backups ask");
+  }
+
+  @Override
   public void listen(CommitListener listener) {
     throw new UnsupportedOperationException("writers and replicas do not listen");
   }

@@ -212,4 +212,22 @@ class RecoveryTest {
     cluster.start("a");
     assertWhole("a");
   }
+
+  /** The ledger goes by what the dead node last reported. */
+  @Test
+  void aDroppedNodeKeepsItsFolderUntilTheOthersServeTheShard() throws IOException {
+    cluster.amend(new LayoutChange.DropNode(2, "b"));
+    await(
+        () ->
+            cluster.ledger.commits(2, 0, 0, 0).join().truncatedThrough()
+                == cluster.ledger.latest().lastCommit(2));
+    cluster.stop("c");
+    Folders.delete(cluster.folderOf("c"));
+    cluster.amend(new LayoutChange.DropNode(2, "a"));
+    await(() -> cluster.server("a").status().size() == 2);
+
+    cluster.start("c");
+    cluster.amend(new LayoutChange.AddFollower(2, "a"));
+    assertWhole("c");
+  }
 }

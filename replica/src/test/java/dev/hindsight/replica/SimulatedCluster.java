@@ -442,6 +442,11 @@ final class SimulatedCluster {
     }
 
     @Override
+    public CompletableFuture<byte[]> keys(long version) {
+      throw new UnsupportedOperationException("only backups ask");
+    }
+
+    @Override
     public void listen(CommitListener listener) {
       ledger.listen(listener);
     }

@@ -156,7 +156,27 @@ final class Changer implements AutoCloseable {
     }
   }
 
+  /** The ledger goes by what the other voters last reported, however long ago. */
+  private void requireOthers(Shard shard, String node) {
+    List<String> serving =
+        operator.reports(shard.voters()).entrySet().stream()
+            .filter(report -> report.getValue().readyShards().contains(shard.id()))
+            .map(Map.Entry::getKey)
+            .toList();
+    List<String> staying = shard.voters().stream().filter(voter -> !voter.equals(node)).toList();
+    if (serving.contains(node) && !staying.isEmpty() && serving.size() - 1 <= staying.size() / 2) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "%s cannot be spared: start or replace %s first"
+              .formatted(
+                  node,
+                  String.join(
+                      ", ", staying.stream().filter(voter -> !serving.contains(voter)).toList())));
+    }
+  }
+
   void dropCopy(Shard shard, String node) throws IOException {
+    requireOthers(operator.layout().shard(shard.id()), node);
     amend(new LayoutChange.DropNode(shard.id(), node));
     System.out.println(node + " no longer holds " + nameOf(shard) + ".");
   }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param graphs for each store, in order, the listed graphs whose home it is
  * @param prefixes for the stores that have any, those of their other graphs. Format 1 has none
+ * @param keys the idempotency keys of its writes, if it is of all stores. Formats 1 and 2 have none
  */
 record Backup(
     int format,
@@ -37,8 +38,9 @@ record Backup(
     long bytes,
     Map<String, List<String>> graphs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, List<String>> prefixes) {
-  private static final int FORMAT = 2;
+        Map<String, List<String>> prefixes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) byte[] keys) {
+  private static final int FORMAT = 3;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
@@ -57,8 +59,8 @@ record Backup(
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       Usage.require(
-          Set.of(1, FORMAT).contains(tree.path("format").asInt()),
-          file + " is not of format 1 or " + FORMAT);
+          Set.of(1, 2, FORMAT).contains(tree.path("format").asInt()),
+          file + " is not of format 1 to " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
     } catch (JsonProcessingException failure) {
@@ -118,10 +120,8 @@ record Backup(
     return array.valueStream().map(JsonNode::asText).toList();
   }
 
-  /**
-   * It has the first format unless it needs the second, so that earlier releases can restore it.
-   */
-  static Backup of(long version, long bytes, Map<String, JsonNode> stores) {
+  /** It has the first format that will do, so that earlier releases can restore it. */
+  static Backup of(long version, long bytes, Map<String, JsonNode> stores, byte[] keys) {
     Map<String, List<String>> graphs = new LinkedHashMap<>();
     Map<String, List<String>> prefixes = new LinkedHashMap<>();
     stores.forEach(
@@ -130,7 +130,13 @@ record Backup(
           prefixes.put(name, texts(store.path("prefixes")));
         });
     prefixes.values().removeIf(List::isEmpty);
-    return new Backup(prefixes.isEmpty() ? 1 : FORMAT, version, bytes, graphs, prefixes);
+    return new Backup(
+        keys.length > 0 ? FORMAT : prefixes.isEmpty() ? 1 : 2,
+        version,
+        bytes,
+        graphs,
+        prefixes,
+        keys);
   }
 
   /** Tells the store of a graph, by its name as it stands in this manifest; null for none. */

@@ -113,7 +113,14 @@ public final class BackupCommand implements Callable<Integer> {
     if (stores.values().stream().anyMatch(each -> each.path("emptied").asLong() > body.version())) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
     }
-    return Backup.of(body.version(), Files.size(data), stores);
+    byte[] keys =
+        store == null
+            ? client
+                .json(client.request("/keys", "version", body.version()))
+                .required("keys")
+                .binaryValue()
+            : new byte[0];
+    return Backup.of(body.version(), Files.size(data), stores, keys);
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */

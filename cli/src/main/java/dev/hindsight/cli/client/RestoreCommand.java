@@ -3,6 +3,7 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.node.config.Usage;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Load a backup, whole or not at all, into an empty cluster that has its stores, or in place of one store.")
 public final class RestoreCommand implements Callable<Integer> {
+  private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.KEY_BYTES;
   private static final String HAS_DATA = "ASK { ?s ?p ?o }";
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
@@ -90,6 +93,9 @@ public final class RestoreCommand implements Callable<Integer> {
                           store == null ? null : true)))
               .path("triples")
               .asLong();
+      if (store == null) {
+        restoreKeys(client, backup.keys());
+      }
       progress.close();
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
@@ -126,5 +132,20 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     return file;
+  }
+
+  /**
+   * After the data, since a key without its write would have a repeat acknowledged and not applied.
+   */
+  private static void restoreKeys(GatewayClient client, byte[] keys) throws IOException {
+    for (int from = 0; from < keys.length; from += KEY_BYTES_AT_ONCE) {
+      client.json(
+          client
+              .request("/keys")
+              .header("Content-Type", "application/octet-stream")
+              .POST(
+                  HttpRequest.BodyPublishers.ofByteArray(
+                      keys, from, Math.min(KEY_BYTES_AT_ONCE, keys.length - from))));
+    }
   }
 }

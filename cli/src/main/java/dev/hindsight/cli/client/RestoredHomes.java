@@ -41,7 +41,7 @@ final class RestoredHomes {
     this.client = client;
     this.only = only;
     this.progress = progress;
-    present = Backup.of(0, 0, Backup.readable(client.json(client.request("/stores"))));
+    present = Backup.of(0, 0, Backup.readable(client.json(client.request("/stores"))), new byte[0]);
     savedHomes = backup.homes();
     presentHomes = present.homes();
   }

@@ -1,22 +1,33 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.conformance.TestFolders;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.protocol.ShardBatch;
+import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -258,6 +269,79 @@ class LostHistoryTest {
       assertTrue(asksForRebuild(cluster));
       assertThrows(
           HindsightException.class, () -> Fiber.await(cluster.ledger().commits(2, 0, 0, 0)));
+    }
+  }
+
+  @Test
+  void everyKeyOutlivesARebuild() throws Exception {
+    String count =
+        "DELETE { <urn:s> <urn:p> ?o } INSERT { <urn:s> <urn:p> ?n } WHERE { <urn:s> <urn:p> ?o BIND (?o + 1 AS ?n) }";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client.with("Idempotency-Key", "matches-nothing").update(count).ok();
+      client.update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+      client.with("Idempotency-Key", "once").update(count).ok();
+      client.with("Idempotency-Key", "last").update("DELETE WHERE { ?s <urn:none> ?o }").ok();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      rebuild(cluster);
+      Client client = cluster.gateway();
+      client.with("Idempotency-Key", "matches-nothing").update(count).ok();
+      client.with("Idempotency-Key", "once").update(count).ok();
+      assertEquals(List.of("2"), client.rows(ALL));
+    }
+  }
+
+  /**
+   * The write is in the ledger and in the serving copy, and its one replica has not heard of it.
+   */
+  @Test
+  void aQuerySeesNoWriteThatOnlyTheLedgerKnows() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      client
+          .update(
+              "INSERT DATA { <urn:s> <urn:q> 0 . GRAPH <urn:store:b> { <urn:s> <urn:p> 1; <urn:r> 1 } }")
+          .ok();
+      SmallCluster.await(
+          () ->
+              "copy"
+                  .equals(
+                      client
+                          .get("/sparql?cache=off&query=" + Client.encode(ALL))
+                          .header("Hindsight-Served")));
+      cluster.networks.stop("b");
+      LedgerClient ledger = cluster.ledger();
+      Layout layout = SmallCluster.LAYOUT;
+      Quad quad =
+          new Quad(
+              Term.iri("urn:s"),
+              Term.iri("urn:p"),
+              Term.iri("urn:unsafe"),
+              layout.store(1).graph());
+      Shard shard = layout.shardFor(1, quad.subject().hash());
+      Encoder change = new Encoder();
+      ShardChange.of(List.of(), List.of(), List.of(quad)).encode(change);
+      CommitRecord record =
+          CommitRecord.builder()
+              .insert(shard, quad)
+              .build(new WriteId(ledger.snapshot().join().version(), 1, 1))
+              .carrying(
+                  ShardBatch.encode(
+                      List.of(
+                          new ShardBatch(
+                              shard.id(),
+                              new WritePart(change.toBytes(), List.of(), List.of(), "")))));
+      assertInstanceOf(
+          Outcome.Committed.class,
+          ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join());
+
+      assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
+      assertEquals(
+          503, client.update("INSERT { <urn:s> <urn:q> ?o } WHERE { ?s <urn:p> ?o }").status());
+      assertEquals(List.of("0"), client.rows("SELECT ?o { ?s <urn:q> ?o }"));
+      assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:r> ?o }"));
     }
   }
 }

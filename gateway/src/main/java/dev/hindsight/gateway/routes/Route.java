@@ -17,6 +17,7 @@ enum Route {
   LOAD,
   ROLLBACK,
   CLAIM,
+  KEYS,
   EXPLAIN,
   SHAPES,
   QUERIES,
@@ -65,7 +66,7 @@ enum Route {
   boolean writes(Exchange exchange) {
     return !onlyReads(exchange)
         && switch (this) {
-          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, TOKENS -> true;
+          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, KEYS, TOKENS -> true;
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };

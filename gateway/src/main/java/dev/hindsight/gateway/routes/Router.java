@@ -125,6 +125,7 @@ public final class Router implements Consumer<Exchange> {
       case LOAD -> graphs.load(call);
       case ROLLBACK -> GraphRoutes.rollback(call);
       case CLAIM -> GraphRoutes.claim(call);
+      case KEYS -> KeyRoutes.serve(call);
       case SHAPES -> admin.shapes(call);
       case QUERIES -> AdminRoutes.queries(call);
       case TOKENS -> admin.tokens(call);

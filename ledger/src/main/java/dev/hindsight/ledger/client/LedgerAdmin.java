@@ -40,8 +40,8 @@ public final class LedgerAdmin {
   private static final long POLL_MILLIS = 100;
   private static final int POLLS = 600;
 
-  /** They travel in one message. */
-  private static final int MOST_KEYS = 50_000;
+  /** They travel in one message. Older ones come from a dossier. */
+  private static final int MOST_KEYS = 100_000;
 
   /**
    * What one replica holds.
@@ -134,7 +134,9 @@ public final class LedgerAdmin {
             .orElse(0);
     long newLog =
         running.stream().map(MemberStatus::logName).reduce(leastLogName, Math::max)
-            + ThreadLocalRandom.current().nextLong(1, Eras.GAP / 1000);
+            + ThreadLocalRandom.current().nextLong(2, Eras.GAP / 1000);
+    // The lowest bit says which release began the log.
+    newLog = (newLog & ~1) | (keptLog & 1);
     byte[] request =
         Codec.command(
                 LedgerRequest.OVERRIDE

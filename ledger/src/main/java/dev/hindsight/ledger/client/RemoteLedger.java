@@ -131,11 +131,23 @@ public final class RemoteLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Dossier> dossier(Dossier.Request request) {
-    byte[] encoded = request.encode(LedgerRequest.DOSSIER.begin()).toBytes();
+    return askMembers(request.encode(LedgerRequest.DOSSIER.begin()), Dossier::decode);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> keys(long version) {
+    return askMembers(LedgerRequest.KEYS.begin().number(version), Decoder::bytes);
+  }
+
+  private <T> CompletableFuture<T> askMembers(Encoder request, Function<Decoder, T> reader) {
     return closed
         ? stopping()
         : new AnyMemberRequest<>(
-                leaderFirst, encoded, DOSSIER_PATIENCE_MILLIS, SUBMIT_LIMIT_MILLIS, Dossier::decode)
+                leaderFirst,
+                request.toBytes(),
+                DOSSIER_PATIENCE_MILLIS,
+                SUBMIT_LIMIT_MILLIS,
+                reader)
             .run();
   }
 

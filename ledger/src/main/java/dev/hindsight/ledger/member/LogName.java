@@ -12,9 +12,17 @@ import java.nio.file.Path;
  */
 record LogName(Path file) {
   /** Of a member whose file is damaged. It is no other's, so the member starts over. */
-  static final long UNKNOWN = -1;
+  static final long UNKNOWN = -2;
+
+  /** An odd name says that the log began in format 1, which its entries do not show. */
+  static final long OF_FIRST_FORMAT = 1;
 
   private static final SealedFile KIND = new SealedFile("hindsight-log-name", 1);
+
+  /** The format of the entries that came before the first era. */
+  static int earlierFormat(long name) {
+    return (name & OF_FIRST_FORMAT) != 0 ? 1 : 3;
+  }
 
   long read() {
     try {

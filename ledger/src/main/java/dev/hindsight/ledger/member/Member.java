@@ -131,7 +131,7 @@ final class Member implements AutoCloseable {
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
     gate.name(folder.logName().read());
     rollCall = new RollCall(witnesses, waiver == null ? witnesses.configured() : List.of());
-    machine = new RaftMachine(folder, gate::fail);
+    machine = new RaftMachine(folder, gate::logName, gate::fail);
     reads = new ReadService(machine);
     notary = new Notary(witnesses, machine);
     doubts = new Doubts(witnesses, machine, this::deliver);
@@ -182,6 +182,7 @@ final class Member implements AutoCloseable {
       case READ -> confirmed().read(in);
       // Replicas drop staged writes on this answer, so it must be of the true history.
       case COMMITS -> answering(!cutOff && isReady()).commits(in);
+      case KEYS -> confirmed().keys(in.number());
       case DOSSIER -> dossier(Dossier.Request.decode(in));
       case LAYOUT -> answering(!cutOff).layout(in);
       case LEARN -> {

@@ -42,7 +42,7 @@ import org.apache.ratis.util.FileUtils;
  * not take it for damaged.
  */
 final class MemberFolder implements AutoCloseable {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = LedgerState.FORMAT;
   private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", 1);
 
   /** Ratis takes 1 MiB of its log at a time, and rewrites some small files as it starts. */
@@ -90,6 +90,9 @@ final class MemberFolder implements AutoCloseable {
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
     }
     if (!found.isEmpty() && !found.contains(raft)) {
+      if (found.getFirst().endsWith("raft-1")) {
+        logName().write(LogName.OF_FIRST_FORMAT);
+      }
       Files.move(found.getFirst(), raft, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
     }

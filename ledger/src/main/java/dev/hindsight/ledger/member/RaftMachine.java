@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.Message;
@@ -61,10 +62,12 @@ final class RaftMachine extends BaseStateMachine {
 
   private final MemberFolder folder;
   private final Runnable onLogFailure;
+  private final LongSupplier logName;
   private long restUntilNanos = System.nanoTime();
 
-  RaftMachine(MemberFolder folder, Runnable onLogFailure) {
+  RaftMachine(MemberFolder folder, LongSupplier logName, Runnable onLogFailure) {
     this.folder = folder;
+    this.logName = logName;
     this.onLogFailure = onLogFailure;
   }
 
@@ -163,7 +166,8 @@ final class RaftMachine extends BaseStateMachine {
 
   private Outcome execute(Command command) {
     long before = state.catalog().version();
-    Outcome outcome = read(current -> current.execute(command));
+    Outcome outcome =
+        read(current -> current.replay(command, LogName.earlierFormat(logName.getAsLong())));
     long after = state.catalog().version();
     if (after > before) {
       Change change =

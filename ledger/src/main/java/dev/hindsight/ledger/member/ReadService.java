@@ -10,6 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Introduction;
@@ -159,6 +160,18 @@ final class ReadService {
     }
     return CompletableFuture.supplyAsync(
         () -> machine.read(state -> state.dossier(request)).get().encode(new Encoder()).toBytes());
+  }
+
+  CompletableFuture<byte[]> keys(long version) {
+    if (machine.catalog().version() < version) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "the member has yet to reach version " + version);
+    }
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Encoder()
+                .bytes(machine.read(state -> state.keysAfter(Mark.NONE)).upTo(version))
+                .toBytes());
   }
 
   CompletableFuture<byte[]> layout(Decoder in) {

@@ -35,7 +35,9 @@ public enum LedgerRequest {
   /** As {@link #SUBMIT}, for commands that may wait for others. */
   SUBMIT_PATIENTLY,
   /** A {@link Dossier.Request}. */
-  DOSSIER;
+  DOSSIER,
+  /** A version. Gives the idempotency keys up to it. */
+  KEYS;
 
   private static final LedgerRequest[] ALL = values();
 

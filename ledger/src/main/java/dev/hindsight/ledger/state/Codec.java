@@ -52,7 +52,8 @@ public final class Codec {
           out.number(11);
         } else {
           ByShard.encode(renewal.mark().encode(out.number(40)), renewal.drops())
-              .list(renewal.waived(), Encoder::string);
+              .list(renewal.waived(), Encoder::string)
+              .bytes(renewal.keys());
         }
         out.list(keys, (_, key) -> key.encode(out))
             .list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
@@ -73,6 +74,7 @@ public final class Codec {
           testimony.encode(out.number(42).string(node));
       case Command.Resume(long era, List<String> waived) ->
           out.number(43).fixed(era).list(waived, Encoder::string);
+      case Command.Remember(byte[] keys) -> out.number(46).bytes(keys);
       case Command.Readmit(int store) -> out.number(44).number(store);
       case Command.Confirmed(Map<Integer, Long> commits) -> ByShard.encode(out.number(45), commits);
     }
@@ -99,7 +101,8 @@ public final class Codec {
 
       case 40 ->
           restore(
-              new Command.Renewal(Mark.decode(in), ByShard.decode(in), in.list(Decoder::string)),
+              new Command.Renewal(
+                  Mark.decode(in), ByShard.decode(in), in.list(Decoder::string), in.bytes()),
               in.list(Command.UsedKey::decode),
               settings(in),
               in);
@@ -107,6 +110,7 @@ public final class Codec {
       case 42 -> new Command.Objection(in.string(), Testimony.decode(in));
       case 43 -> new Command.Resume(in.fixed(), in.list(Decoder::string));
       case 44 -> new Command.Readmit(in.natural());
+      case 46 -> new Command.Remember(in.bytes());
       case 45 -> new Command.Confirmed(ByShard.decode(in));
       default -> throw Decoder.malformed("unknown ledger command");
     };

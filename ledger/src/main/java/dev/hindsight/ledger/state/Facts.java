@@ -27,12 +27,26 @@ final class Facts {
   private final TreeMap<Long, byte[]> homesByVersion = new TreeMap<>();
   private long forgottenThrough;
   private long last;
+  private long lastKeyed;
   private long bytes;
 
   /** Of those up to this one, nothing more is known. */
   Facts(long last) {
     this.last = last;
     forgottenThrough = last;
+    lastKeyed = last;
+  }
+
+  /** The last that used an idempotency key, which then is in no shard's log. */
+  long lastKeyed() {
+    return lastKeyed;
+  }
+
+  void keyed(long version) {
+    lastKeyed = version;
+    if (last < version) {
+      add(version, NO_HOMES);
+    }
   }
 
   long last() {

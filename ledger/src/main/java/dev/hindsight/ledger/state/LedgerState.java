@@ -20,6 +20,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * order give the same outcomes and the same bytes. For one thread at a time.
  */
 public final class LedgerState {
+
+  /** Of the log and the snapshots. It rises with any change to what a command does. */
+  public static final int FORMAT = 4;
 
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
@@ -65,6 +69,10 @@ public final class LedgerState {
   private String objector = "";
 
   private long objectedThrough;
+
+  /** Whose rules the present command is judged by. */
+  private int format = FORMAT;
+
   private long lastIncarnation;
   private long lastRestoreNonce;
 
@@ -117,10 +125,38 @@ public final class LedgerState {
             ? facts.homesAfter(had.version())
             : null;
     // An emptying frees names for other stores, so a rebuild that knows of those must finish it.
+    Mark keysHad = request.keysThrough();
     Dossier.Proofs proofs =
-        request.proofs() || catalog.wasEmptiedAfter(had.version()) ? proofs() : null;
+        request.proofs()
+                || catalog.wasEmptiedAfter(had.version())
+                || (keysHad != null && facts.lastKeyed() > keysHad.version())
+            ? proofs()
+            : null;
+    KeyTable keys =
+        keysHad != null && proofs != null && provesAll(proofs) ? keysAfter(keysHad) : null;
     Catalog now = catalog;
-    return () -> Dossier.of(now, mark, more, proofs);
+    return () -> Dossier.of(now, mark, more, proofs).with(keys);
+  }
+
+  /** All of them after a mark of another era, in which some may have been lost. */
+  public KeyTable keysAfter(Mark had) {
+    Mark now = new Mark(Eras.of(catalog).current(), catalog.version());
+    boolean all = had.era() != now.era();
+    return new KeyTable(now, all, settled.keysAfter(all ? -1 : had.version()));
+  }
+
+  private boolean provesAll(Dossier.Proofs proofs) {
+
+    return catalog.layout().shards().stream()
+        .filter(shard -> !shard.isDropped())
+        .allMatch(
+            shard -> {
+              ShardHistory history = histories.get(shard.id());
+              long confirmed = Math.max(history.confirmed(), history.truncatedThrough());
+              return history.lastCommit() <= confirmed
+                  || (history.after(confirmed).getLast().version() == history.lastCommit()
+                      && unstaged.isAmong(shard.id(), confirmed, proofs.carried().keySet()));
+            });
   }
 
   private Dossier.Proofs proofs() {
@@ -160,10 +196,21 @@ public final class LedgerState {
         unstaged.after(shard, afterVersion));
   }
 
+  /**
+   * Runs an entry of a log. Refused commands are logged too, so each must be judged as the release
+   * that logged it did. This one's entries begin with an era.
+   *
+   * @param earlierFormat that of the entries before the first era
+   */
+  public Outcome replay(Command command, int earlierFormat) {
+    format = Eras.of(catalog).isEmpty() ? earlierFormat : FORMAT;
+    return execute(command);
+  }
+
   public Outcome execute(Command command) {
     return switch (command) {
       case Command.Commit commit ->
-          once(commit.record().id(), () -> commit(commit, MAX_CONTENT_BYTES));
+          once(commit.record().id(), () -> settle(commit, commit(commit, MAX_CONTENT_BYTES)));
       case Command.EarlierCommit(Command.Commit commit) ->
           once(commit.record().id(), () -> commit(commit, Long.MAX_VALUE));
       case Command.Abort(WriteId id) ->
@@ -179,6 +226,7 @@ public final class LedgerState {
       case Command.Objection(String node, Testimony testimony) -> object(node, testimony);
       case Command.Resume resume -> resume(resume);
       case Command.Readmit(int store) -> readmit(store);
+      case Command.Remember(byte[] keys) -> remember(keys);
       case Command.Confirmed(Map<Integer, Long> commits) -> {
         commits.forEach(
             (shard, commit) -> {
@@ -298,8 +346,23 @@ public final class LedgerState {
       }
     }
     recent.add(version, record);
+    if (record.shards().length == 0 && !commit.idempotencyKey().isEmpty()) {
+      facts.keyed(version);
+    }
     settled.committed(record.id(), commit.idempotencyKey(), version);
     return new Outcome.Committed(version, previous);
+  }
+
+  /**
+   * A refused write's batches are discarded, so no late copy of it may commit, even if the reason
+   * has passed. Stale holders never become current, and the id may come again with others.
+   */
+  private Outcome settle(Command.Commit commit, Outcome outcome) {
+    return format >= 4
+            && outcome instanceof Refused refused
+            && refused.reason() != Reason.STALE_HOLDERS
+        ? abort(commit.record().id(), refused)
+        : outcome;
   }
 
   private List<Long> currentHolders(Shard shard, List<Command.Holder> claimed) {
@@ -348,8 +411,9 @@ public final class LedgerState {
     } catch (HindsightException impossible) {
       return abort(id, invalid(impossible.getMessage()));
     }
-    if (next.settings().size() > MAX_SETTINGS) {
-      return abort(id, invalid("a cluster has at most " + MAX_SETTINGS + " settings"));
+    int mostSettings = format >= 4 ? MAX_SETTINGS : format > 1 ? 16_384 : 1_024;
+    if (next.settings().size() > mostSettings) {
+      return abort(id, invalid("a cluster has at most " + mostSettings + " settings"));
     }
     for (Shard old : catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());
@@ -418,7 +482,7 @@ public final class LedgerState {
     if (!exists(replica.shard()) || !histories.get(replica.shard()).isCurrent(replica)) {
       return superseded(replica.node());
     }
-    if (version > histories.get(replica.shard()).lastCommit()) {
+    if (version > (format > 1 ? histories.get(replica.shard()).lastCommit() : catalog.version())) {
       histories.get(replica.shard()).ahead().add(replica.node());
       return invalid(
           replica.node() + " has applied version " + version + ", which the ledger lacks");
@@ -508,6 +572,14 @@ public final class LedgerState {
     recent.changeEverything(version);
   }
 
+  private Outcome remember(byte[] keys) {
+    long version = catalog.version() + 1;
+    catalog = catalog.skippedTo(version, Map.of());
+    settled.remember(keys, _ -> version);
+    facts.keyed(version);
+    return new Outcome.Committed(version, List.of());
+  }
+
   private Outcome readmit(int store) {
     if ((waived >>> store & 1) != 0) {
       Map<Integer, Long> lastCommits =
@@ -571,7 +643,16 @@ public final class LedgerState {
     }
     lastRestoreNonce = restore.nonce();
     restoreParts.clear();
-    restore.keys().forEach(used -> settled.used(used.key(), used.version()));
+    if (renewal != null) {
+      settled.remember(renewal.keys(), version -> version);
+    }
+    for (Command.UsedKey used : restore.keys()) {
+      if (used.version() != Command.UsedKey.UNKNOWN_VERSION) {
+        settled.used(used.key(), used.version());
+      } else if (settled.outcome(used.key()) == null) {
+        settled.used(used.key(), catalog.version());
+      }
+    }
     return DONE;
   }
 

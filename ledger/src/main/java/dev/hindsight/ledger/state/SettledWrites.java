@@ -6,6 +6,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +101,39 @@ final class SettledWrites {
   }
 
   void used(String key, long version) {
-    keys.put(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
+    used(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
+  }
+
+  /** Those that were used after a version, as a {@link KeyTable} has them. */
+  byte[] keysAfter(long version) {
+    Encoder out = new Encoder();
+    keys.reversed().entrySet().stream()
+        .takeWhile(key -> key.getValue().version > version)
+        .toList()
+        .reversed()
+        .forEach(
+            key ->
+                out.fixed(key.getKey().high)
+                    .fixed(key.getKey().low)
+                    .fixed(key.getValue().version)
+                    .fixed(key.getValue().fingerprint));
+    return out.toBytes();
+  }
+
+  /** Adds the keys of a {@link KeyTable} that are not known, each under a version of its own. */
+  void remember(byte[] table, LongUnaryOperator version) {
+    Decoder in = new Decoder(table);
+    for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
+      KeyHash key = new KeyHash(in.fixed(), in.fixed());
+      KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed());
+      if (!keys.containsKey(key)) {
+        used(key, use);
+      }
+    }
+  }
+
+  private void used(KeyHash key, KeyUse use) {
+    keys.put(key, use);
     if (keys.size() > REMEMBERED_KEYS) {
       keys.pollFirstEntry();
     }

@@ -7,6 +7,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -69,6 +70,17 @@ final class UnstagedWrites {
   boolean awaitsVoters(Shard shard, long version) {
     Write write = of(shard.id()).byVersion.get(version);
     return write != null && write.shardEpoch == shard.epoch();
+  }
+
+  /** Whether all of a shard's writes after a version are among these. It changes nothing. */
+  boolean isAmong(int shard, long version, Set<WriteId> ids) {
+    return shards
+        .getOrDefault(shard, new OfShard())
+        .byVersion
+        .tailMap(version, false)
+        .values()
+        .stream()
+        .allMatch(write -> ids.contains(write.id));
   }
 
   /** The data of a shard's first writes after a version. It changes nothing. */

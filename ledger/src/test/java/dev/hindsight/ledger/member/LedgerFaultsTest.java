@@ -387,7 +387,7 @@ class LedgerFaultsTest {
   }
 
   private Command.Renewal renewal() {
-    return new Command.Renewal(ledger.admin.markAfter(500), Map.of(), List.of());
+    return new Command.Renewal(ledger.admin.markAfter(500), Map.of(), List.of(), new byte[0]);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.ReadSet;
@@ -24,10 +25,13 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import java.util.ArrayList;
@@ -40,6 +44,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerStateTest {
   private final LedgerState state = new LedgerState(LAYOUT);
@@ -457,5 +463,57 @@ class LedgerStateTest {
     assertCommitted(
         state.execute(new Command.Amend(Writes.id(1), new LayoutChange.DropStore("genes"))));
     assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
+  }
+
+  @Test
+  void aLateCopyOfARefusedCommitIsRefusedEvenIfTheReasonHasPassed() {
+    GraphHomes.Claim claim = new GraphHomes.Claim(GraphPrefix.parse("urn:doc:"), 1);
+    assertCommitted(
+        state.execute(
+            Writes.commit(CommitRecord.builder().claim(claim).build(Writes.id(0)), List.of())));
+    Command late =
+        Writes.commit(
+            CommitRecord.builder().shard(0).graph(Term.iri("urn:doc:1"), 0).build(Writes.id(0)),
+            holders);
+    assertRefused(Reason.GRAPH_HOME, state.execute(late));
+    assertCommitted(
+        state.execute(
+            Writes.commit(CommitRecord.builder().empty(1).build(Writes.id(version())), List.of())));
+
+    assertRefused(Reason.ABORTED, state.execute(late));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1024", "3, 16384"})
+  void anEarlierReleasesEntriesAreJudgedByItsOwnLimits(int format, int limit) {
+    for (int i = 0; i < limit + 5; i++) {
+      state.replay(
+          new Command.Amend(Writes.id(version()), new Change.Setting("k" + i, "v")), format);
+    }
+    assertEquals(limit, version());
+
+    state.replay(new Command.Begin(7), format);
+    assertCommitted(
+        state.replay(
+            new Command.Amend(Writes.id(version()), new Change.Setting("more", "v")), format));
+  }
+
+  /**
+   * The emptying frees a name, and a rebuild that kept only its new use would have it in two
+   * stores.
+   */
+  @Test
+  void whoeverNotesTheHomesAfterAnEmptyingAlsoGetsItsProof() {
+    state.execute(new Command.Begin(7));
+    CommitRecord emptying = CommitRecord.builder().shard(0).empty(0).build(Writes.id(0));
+    assertCommitted(state.execute(Writes.commit(emptying, holders)));
+
+    Dossier dossier =
+        state
+            .dossier(
+                new Dossier.Request(
+                    "a", new Testimony(0, Mark.NONE), new Mark(7, 0), 1, false, null))
+            .get();
+    assertEquals(List.of(new Link(1, 0, emptying.id())), dossier.proofs().links());
   }
 }

@@ -98,6 +98,7 @@ public sealed interface ReplicaRequest {
    *     count too
    * @param reached by shard, the last commit that any replica has applied. The answer has the
    *     siblings of later commits
+   * @param keysAfter the answer has the idempotency keys of later commits
    * @param strays siblings that their shards stage first
    */
   record Survey(
@@ -105,10 +106,20 @@ public sealed interface ReplicaRequest {
       boolean contents,
       List<WriteId> writes,
       Map<Integer, Long> reached,
-      List<Stray> strays)
+      List<Stray> strays,
+      long keysAfter)
       implements ReplicaRequest {
     public Survey(boolean fence, boolean contents, List<WriteId> writes) {
       this(fence, contents, writes, Map.of(), List.of());
+    }
+
+    public Survey(
+        boolean fence,
+        boolean contents,
+        List<WriteId> writes,
+        Map<Integer, Long> reached,
+        List<Stray> strays) {
+      this(fence, contents, writes, reached, strays, Long.MAX_VALUE);
     }
   }
 
@@ -171,7 +182,8 @@ public sealed interface ReplicaRequest {
               .list(
                   survey.reached().entrySet(),
                   (_, last) -> out.number(last.getKey()).number(last.getValue()))
-              .list(survey.strays(), (_, stray) -> stray.encode(out));
+              .list(survey.strays(), (_, stray) -> stray.encode(out))
+              .number(survey.keysAfter());
     }
     return out.toBytes();
   }
@@ -197,7 +209,8 @@ public sealed interface ReplicaRequest {
               in.list(WriteId::decode),
               in.list(_ -> Map.entry(in.natural(), in.number())).stream()
                   .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-              in.list(Stray::decode));
+              in.list(Stray::decode),
+              in.number());
       case 11 -> new Confirm(in.number(), in.bool());
       case 12 -> new Testify(in.number());
       case 40 -> new Note(Mark.decode(in));

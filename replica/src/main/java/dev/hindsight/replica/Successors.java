@@ -1,0 +1,37 @@
+package dev.hindsight.replica;
+
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks whether the nodes that have taken a shard over really hold it. The ledger knows only what
+ * they once said.
+ */
+record Successors(Network network, Layout layout) {
+  private static final long PROBE_MILLIS = 2_000;
+
+  /** Whether a majority of the voters of the shard, or of each of its parts, serves. It blocks. */
+  boolean hold(Shard shard) {
+    if (shard.retired()) {
+      return layout.shards().stream()
+          .filter(part -> part.parent() == shard.id())
+          .allMatch(this::hold);
+    }
+    byte[] probe = new ReplicaRequest.Probe().encode(shard.id());
+    List<CompletableFuture<Boolean>> serving =
+        shard.voters().stream()
+            .map(
+                voter ->
+                    network
+                        .call(voter, Service.REPLICA, probe, PROBE_MILLIS)
+                        .handle((_, failure) -> failure == null))
+            .toList();
+    return serving.stream().filter(Fiber::await).count() >= shard.majority();
+  }
+}
