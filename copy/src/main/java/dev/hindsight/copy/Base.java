@@ -68,6 +68,11 @@ final class Base {
     /** Frees memory, if need be by ending an older copy, before a copy grows by so much. */
     void makeFor(Copy copy, long bytes);
 
+    /**
+     * Whether another copy of the same scope serves a store, and would go if this one were built.
+     */
+    boolean isServedByAnother(Copy copy, int store);
+
     /** Hears that the limit kept a copy from being built, or from following its stores. */
     void ranOutFor(CopyScope scope);
   }
@@ -204,6 +209,9 @@ final class Base {
         LOG.debug("Store {} gave no extract: {}", store, failure.getMessage());
         total.addAndGet(-own.get());
       }
+    }
+    if (room.isServedByAnother(copy, store)) {
+      copy.end("a store that the copy in service holds does not answer");
     }
     return Optional.empty();
   }

@@ -133,6 +133,16 @@ final class HeldCopies implements CommitListener, Base.Room {
   }
 
   @Override
+  public boolean isServedByAnother(Copy copy, int store) {
+    Kept serving = current;
+    return serving != null
+        && serving.copy != copy
+        && !serving.copy.hasEnded()
+        && serving.copy.scope.equals(copy.scope)
+        && (serving.copy.lagging() >>> store & 1) == 0;
+  }
+
+  @Override
   public void ranOutFor(CopyScope scope) {
     outOfRoom = scope;
   }

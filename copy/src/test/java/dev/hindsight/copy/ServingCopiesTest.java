@@ -180,6 +180,30 @@ class ServingCopiesTest {
   }
 
   @Test
+  void aCopyIsNotReplacedByOneThatLacksAStoreWhichIsDown() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(200));
+    holder.awaitCovered(P, A | B);
+    cluster.refuseExtracts("b");
+    // A copy that misses a split cannot catch up, and needs a successor.
+    holder.missing(
+        () -> {
+          Quad quad = new Quad(P, P, P, GRAPHS.getFirst());
+          write(holder, List.of(), List.of(), List.of(quad));
+          holder.ledger.amend(new LayoutChange.SplitShard(0)).join();
+          holder.ledger.amend(new LayoutChange.SplitShard(1)).join();
+        });
+    holder.askUntil(() -> holder.copies.status().building() != null);
+    holder.askUntil(() -> holder.copies.status().building() == null);
+
+    ServingCopy.State state = holder.copies.at(holder.snapshot());
+    assertEquals(B, state.coverage().stores(P) & B);
+    assertExact(state);
+    cluster.refuseExtracts();
+    assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  @Test
   void aStoreThatMayNotBeCopiedIsNeitherHeldNorSentThroughTheLedger() {
     CopyCluster.Holder holder = cluster.holder("first", new CopySettings(64 << 20, Set.of("a")));
     write(holder, List.of(), List.of(), draw(200));

@@ -116,7 +116,8 @@ public final class Gateway implements AutoCloseable {
 
     Admission admission = new Admission(network.loops());
     Readiness readiness = new Readiness(network, ledger);
-    Membership membership = new Membership(network.self(), gateways, settings.copies());
+    Demands demands = new Demands();
+    Membership membership = new Membership(network.self(), gateways, settings.copies(), demands);
     copies =
         ServingCopies.start(
             network,
@@ -157,7 +158,6 @@ public final class Gateway implements AutoCloseable {
             settings.scratch());
     audit = new AuditLog(settings.auditFile());
     probes = new Probes(backend, readiness, fleet);
-    Demands demands = new Demands();
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
     network.serve(
         Service.PLACEMENT,

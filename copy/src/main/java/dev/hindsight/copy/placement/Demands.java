@@ -9,6 +9,7 @@ import dev.hindsight.core.Sightings;
 import dev.hindsight.query.plan.Outline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The shapes that a gateway has been asked, and what they need. For any thread. */
@@ -34,6 +35,7 @@ public final class Demands {
   private final List<CopyScope> oneOffs = new ArrayList<>();
   private long oneOffCount;
   private volatile boolean nearlyFull;
+  private volatile long drainedNanos = System.nanoTime();
 
   /** It is kept only from a shape's second sighting, so that most of what is made dies young. */
   public ShapeDemand of(Shape shape, long stores, Catalog catalog) {
@@ -81,8 +83,24 @@ public final class Demands {
     }
   }
 
+  /** For how long no planner has asked for the traffic. */
+  long nanosUndrained() {
+    return System.nanoTime() - drainedNanos;
+  }
+
+  /** What the shapes with the most queries need, the busiest first. */
+  List<CopyScope> busiest(int most) {
+    return entries.asMap().values().stream()
+        .map(entry -> Map.entry(entry.demand.queries.sum(), entry.demand.needs()))
+        .sorted(Map.Entry.<Long, CopyScope>comparingByKey().reversed())
+        .limit(most)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   /** The queries since it was last called. */
   synchronized NeedCounts drain() {
+    drainedNanos = System.nanoTime();
     NeedCounts traffic = new NeedCounts();
     for (Entry entry : entries.asMap().values()) {
       ShapeDemand demand = entry.demand;

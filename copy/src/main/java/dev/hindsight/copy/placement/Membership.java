@@ -17,12 +17,14 @@ public final class Membership implements ScopeAssigner {
   private final String self;
   private final CopySettings settings;
   private final ScopeAssigner everything;
+  private final OwnShare ownShare;
   private volatile Read read = new Read(Map.of(), null, Groups.NONE);
 
   /** All gateways as one group, while everything fits. */
   private volatile Groups alike = Groups.NONE;
 
-  public Membership(String self, List<String> gateways, CopySettings settings) {
+  public Membership(String self, List<String> gateways, CopySettings settings, Demands demands) {
+    ownShare = new OwnShare(demands, settings.limitBytes());
     this.self = self;
     this.settings = settings;
     everything = ScopeAssigner.everything(settings, gateways);
@@ -70,8 +72,15 @@ public final class Membership implements ScopeAssigner {
         alike = new Groups(one, whole.reason());
       }
       List<Group> wanted = published.wanted();
-      if (fits || wanted.isEmpty()) {
+      if (fits) {
         return whole;
+      }
+      if (wanted.isEmpty()) {
+        CopyScope scope = ownShare.scope(catalog, sizes, each -> isAllowed(each, catalog));
+        return scope.equals(CopyScope.NOTHING)
+            ? whole
+            : new Assignment(
+                scope, List.of(self), "no planner answers, so it holds what it is asked most");
       }
       // The planners have not heard of this gateway yet.
       own = wanted.get(Math.floorMod(self.hashCode(), wanted.size()));

@@ -419,6 +419,8 @@ class PlacerTest {
   }
 
   private CopyScope assigned(CopySettings settings) {
-    return new Membership("g1", GATEWAYS, settings).assign(catalog, new Sizes()).scope();
+    return new Membership("g1", GATEWAYS, settings, new Demands())
+        .assign(catalog, new Sizes())
+        .scope();
   }
 }

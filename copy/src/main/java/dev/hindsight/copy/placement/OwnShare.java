@@ -1,0 +1,54 @@
+package dev.hindsight.copy.placement;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.copy.CopyScope;
+import dev.hindsight.copy.Sizes;
+import dev.hindsight.core.Term;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** What a gateway copies, by its own queries, while not all fits and no planner places copies. */
+final class OwnShare {
+  /** A planner that runs has asked for the traffic several times by then. */
+  private static final Duration SILENCE = Duration.ofSeconds(20);
+
+  private static final Duration HELD = Duration.ofMinutes(5);
+  private static final int MOST_SHAPES = 500;
+
+  private final Demands demands;
+  private final long limitBytes;
+  private CopyScope scope = CopyScope.NOTHING;
+  private long chosenNanos;
+
+  OwnShare(Demands demands, long limitBytes) {
+    this.demands = demands;
+    this.limitBytes = limitBytes;
+  }
+
+  synchronized CopyScope scope(Catalog catalog, Sizes sizes, Predicate<CopyScope> allowed) {
+    if (demands.nanosUndrained() < SILENCE.toNanos()) {
+      return CopyScope.NOTHING;
+    }
+    if (scope.equals(CopyScope.NOTHING)
+        || System.nanoTime() - chosenNanos > HELD.toNanos()
+        || sizes.bytes(catalog, scope) > limitBytes) {
+      scope = CopyScope.NOTHING;
+      for (CopyScope needs : demands.busiest(MOST_SHAPES)) {
+        CopyScope wider = union(scope, needs);
+        if (allowed.test(wider) && sizes.bytes(catalog, wider) <= Headroom.FILLED * limitBytes) {
+          scope = wider;
+        }
+      }
+      chosenNanos = System.nanoTime();
+    }
+    return scope;
+  }
+
+  private static CopyScope union(CopyScope one, CopyScope other) {
+    Map<Term, Long> predicates = new HashMap<>(one.predicates());
+    other.predicates().forEach((name, stores) -> predicates.merge(name, stores, (a, b) -> a | b));
+    return new CopyScope(one.wholeStores() | other.wholeStores(), Map.copyOf(predicates));
+  }
+}
