@@ -4,17 +4,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Draws valid RDF/XML from its grammar, with the prefixes rdf and e. */
-final class RandomRdfXml {
-  private final Random random;
+final class RandomRdfXml extends RandomText {
   private int ids;
 
   RandomRdfXml(Random random) {
-    this.random = random;
+    super(random);
   }
 
   String scope() {
@@ -107,13 +103,5 @@ final class RandomRdfXml {
 
   private String space() {
     return any("", "\n  ", "<!-- c -->");
-  }
-
-  private String some(Supplier<String> part) {
-    return Stream.generate(part).limit(random.nextInt(4)).collect(Collectors.joining());
-  }
-
-  private String any(String... choices) {
-    return choices[random.nextInt(choices.length)];
   }
 }

@@ -11,7 +11,6 @@ import dev.hindsight.core.Term;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
-import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.util.Random;
 import javax.xml.crypto.OctetStreamData;
@@ -21,8 +20,6 @@ import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
-import org.eclipse.rdf4j.model.Value;
-import org.eclipse.rdf4j.rio.helpers.NTriplesUtil;
 import org.eclipse.rdf4j.rio.helpers.StatementCollector;
 import org.eclipse.rdf4j.rio.rdfxml.RDFXMLParser;
 import org.junit.jupiter.api.Test;
@@ -149,14 +146,7 @@ class RdfXmlTest {
       String xml = document(random.scope(), random.nodes(3));
       StatementCollector theirs = new StatementCollector();
       new RDFXMLParser().setRDFHandler(theirs).parse(new StringReader(xml), Reading.BASE);
-      StringWriter triples = new StringWriter();
-      for (var it : theirs.getStatements()) {
-        for (Value value : new Value[] {it.getSubject(), it.getPredicate(), it.getObject()}) {
-          triples.append(NTriplesUtil.toNTriplesString(value)).append(' ');
-        }
-        triples.append(".\n");
-      }
-      assertGives(triples.toString(), xml);
+      assertGives(SecondParsersTest.lines(theirs), xml);
     }
   }
 
