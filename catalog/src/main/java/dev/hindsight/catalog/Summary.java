@@ -16,7 +16,7 @@ import org.pcollections.PMap;
  * object until the summary widens, so what is derived from it can be cached by identity.
  */
 public final class Summary {
-  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0);
+  static final Summary EMPTY = new Summary(HashTreePMap.empty(), 0, new Object());
 
   private static final Entry ABSENT = new Entry(0, new Namespaces[0], new Namespaces[0]);
 
@@ -48,7 +48,11 @@ public final class Summary {
   private final PMap<Term, Entry> entries;
   private final long bytes;
 
-  private Summary(PMap<Term, Entry> entries, long bytes) {
+  /** Shared by the summaries that have grown from one first entry. */
+  private final Object origin;
+
+  private Summary(PMap<Term, Entry> entries, long bytes, Object origin) {
+    this.origin = origin;
     this.entries = entries;
     this.bytes = bytes;
   }
@@ -100,7 +104,13 @@ public final class Summary {
                 old.stores | 1L << store,
                 old.put(old.subjects, store, allSubjects),
                 old.put(old.objects, store, allObjects))),
-        bytes - before + bytes(predicate, allSubjects, allObjects));
+        bytes - before + bytes(predicate, allSubjects, allObjects),
+        entries.isEmpty() ? new Object() : origin);
+  }
+
+  /** False for the summary of a ledger that was rebuilt, and for any that was read anew. */
+  public boolean hasSameOrigin(Summary other) {
+    return origin == other.origin;
   }
 
   private static long bytes(Term predicate, Namespaces subjects, Namespaces objects) {

@@ -40,6 +40,7 @@ final class Controls {
     for (Cell cell : shape.cells.values()) {
       cell.study.history = new ClassHistory();
       cell.study.restart();
+      cell.study.revoked = false;
       cell.study.panel.clear();
       cell.fanOuts = Map.of();
       cell.forgetHeavy();

@@ -129,7 +129,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   public void run(Query query, ResultSink sink) {
     Cell cell = cellOf(query);
     shapes.done(cell.shape);
-    Selection selection = selector.select(cell, query.catalog());
+    Selection selection = select(cell, query);
     if (skipsHistory(query)) {
       runBaseline(query, selection, sink);
     } else {
@@ -154,7 +154,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   public Map<String, Object> explain(Query query, boolean analyze) {
     // Whoever asks may well look at the shape next, or pin it.
     Cell cell = shapes.remember(query.shape()).cellOf(query);
-    Selection selected = selector.select(cell, query.catalog());
+    Selection selected = select(cell, query);
     boolean plain = skipsHistory(query);
     Selection selection =
         plain ? selected.toBaseline("the request asked for the baseline") : selected;
@@ -248,6 +248,15 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
     thread.close();
     planning.shutdown();
+  }
+
+  /** The guard vouches for a learned plan only on queries that it could replay. */
+  private Selection select(Cell cell, Query query) {
+    Selection selection = selector.select(cell, query.catalog());
+    return selection.isLearned() && !selection.pinned() && !QuerySample.canKeep(query)
+        ? selection.running(
+            selection.baseline(), selection.forecast(), "its constants are too long for trials")
+        : selection;
   }
 
   private static boolean skipsHistory(Query query) {

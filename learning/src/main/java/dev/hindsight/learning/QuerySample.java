@@ -33,12 +33,19 @@ final class QuerySample {
 
   private long lastOfferNanos;
 
+  /** Whether a query's constants are short enough to be kept for trials. */
+  static boolean canKeep(Query query) {
+    long bytes = 0;
+    for (Term parameter : query.parameters()) {
+      bytes += parameter.bytes().length;
+    }
+    return bytes <= MAX_BYTES_PER_PARAMETER * (query.parameters().length + 2L)
+        && query.dataset().bytesHeld() <= MAX_DATASET_BYTES;
+  }
+
   /** This query stands for {@code runs} of the {@code recentRuns} that came with it. */
   void offer(Recent recent, long runs, long recentRuns, long nowNanos) {
-    Term[] parameters = recent.query().parameters();
-    if (Arrays.stream(parameters).mapToLong(term -> term.bytes().length).sum()
-            > MAX_BYTES_PER_PARAMETER * (parameters.length + 2L)
-        || recent.query().dataset().bytesHeld() > MAX_DATASET_BYTES) {
+    if (!canKeep(recent.query())) {
       return;
     }
     long idleNanos = entries.isEmpty() ? 0 : nowNanos - lastOfferNanos;

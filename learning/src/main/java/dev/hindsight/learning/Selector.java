@@ -167,6 +167,10 @@ final class Selector {
     if (ShapeClass.isOnCopy(cell.shapeClass())) {
       return selection; // The join mends its own order, so an untried plan gains little.
     }
+    Decision last = decisions.current(cell.shape.id, cell.key);
+    if (last != null && last.isBaseline()) {
+      return selection; // The model's favourite may be the plan that was revoked.
+    }
     Catalog catalog = selection.catalog();
     Beliefs beliefs = beliefs(cell);
     double current =

@@ -97,7 +97,6 @@ final class Study {
   /** Starts the search afresh, with no trust in what runs cost before. */
   void restart() {
     history.fade();
-    revoked = false;
     verdicts.clear();
     panel.forgetPlans();
     misses = 0;

@@ -233,6 +233,36 @@ class LearnerTest {
   }
 
   @Test
+  void aQueryThatTrialsCannotReplayRunsTheBaseline() {
+    String filtered = text(misjudged, 0).replace(" }", " FILTER(STR(?j) != '%s') }");
+    Query query = query(filtered.formatted("short"), false);
+    Outline outline = Outline.of(query.shape());
+    long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
+    Choices other = Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
+    PreparedPlan learned = new PreparedPlan(outline, other);
+    tell(new Decisions().next(query.shape().id(), shapeClass << 1, learned, 1e6, "it won"));
+
+    assertEquals(learned.id(), learner.explain(query, false).get("plan"));
+    assertEquals(
+        PlanSource.BASELINE, run(learner, filtered.formatted("A".repeat(1400)), false).source());
+  }
+
+  @Test
+  void newCountsBringBackNoUntriedPlanAfterARevocation() {
+    learn(learner);
+    Query query = query(text(misjudged, 0), false);
+    long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());
+    learner.explain(query, false);
+    tell(new Decision(shapeId(), shapeClass << 1, 100, "", new byte[0], 0, 0, "revoked"));
+
+    stores.overcount(3, Term.iri("urn:x:kind"), 1_000_000);
+    stores.overcount(0, Term.iri("urn:x:has"), 1_000_000);
+
+    String why = "" + learner.explain(query(text(misjudged, 0), false), false);
+    assertFalse(why.contains("new counts predict"), why);
+  }
+
+  @Test
   void aStoredPlanThatDoesNotFitItsShapeIsNotRun() {
     Query query = query(text(misjudged, 0), false);
     long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());

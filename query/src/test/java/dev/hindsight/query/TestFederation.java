@@ -1,5 +1,6 @@
 package dev.hindsight.query;
 
+import java.util.HashMap;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -66,6 +67,7 @@ public final class TestFederation implements Network, AutoCloseable {
   /** If there are any, the same rows as each shard's, in another order. */
   private final List<ShardStore> twins = new ArrayList<>();
 
+  private final Map<Integer, List<Quad>> inserted = new HashMap<>();
   private final Set<String> down = ConcurrentHashMap.newKeySet();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
@@ -133,14 +135,20 @@ public final class TestFederation implements Network, AutoCloseable {
 
   /** Inserts into a store, which must be the home of the quads' graphs. */
   public void insert(int store, Collection<Quad> quads) {
-    write(store, quads, true);
+    inserted.computeIfAbsent(store, _ -> new ArrayList<>()).addAll(quads);
+    write(store, quads, true, true);
   }
 
   public void delete(int store, Collection<Quad> quads) {
-    write(store, quads, false);
+    write(store, quads, false, true);
   }
 
-  private void write(int store, Collection<Quad> quads, boolean insert) {
+  /** Deletes all of a store's quads, with a record that names none, as DROP does. */
+  public void clear(int store) {
+    write(store, Set.copyOf(inserted.getOrDefault(store, List.of())), false, false);
+  }
+
+  private void write(int store, Collection<Quad> quads, boolean insert, boolean listed) {
     CommitRecordBuilder builder = CommitRecord.builder();
     Map<Shard, List<Quad>> byShard =
         quads.stream()
@@ -151,7 +159,9 @@ public final class TestFederation implements Network, AutoCloseable {
         (shard, own) ->
             own.forEach(
                 quad -> {
-                  if (insert) {
+                  if (!listed) {
+                    builder.deleteAny(store).shard(shard.id());
+                  } else if (insert) {
                     builder.insert(shard, quad);
                   } else {
                     builder.delete(shard, quad.subject(), quad.predicate(), quad.object());

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.rdf.References;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -168,14 +169,15 @@ final class JenaParser extends SPARQLParser11 {
         - (enclosing.isEmpty() ? 0 : enclosing.getFirst().aggregateDepth);
   }
 
-  // Jena would take the dot segments out of an absolute IRI, which makes it another term.
+  // Jena would take the dot segments out of an absolute IRI, which makes it another term,
+  // and leave a reference such as <a[1]> unresolved.
   @Override
   protected String resolveIRI(String iri, int line, int column) {
     boolean absolute = TermRules.isAbsolute(iri);
     if (!absolute) {
       SizeLimit.RELATIVE_IRI.check(iri.length() + getPrologue().getBaseURI().length());
     }
-    String resolved = absolute ? iri : super.resolveIRI(iri, line, column);
+    String resolved = absolute ? iri : References.resolve(getPrologue().getBaseURI(), iri);
     tokens().charge(resolved.length());
     return resolved;
   }

@@ -33,6 +33,7 @@ final class Names {
     final Deque<Algebra> substituting = new ArrayDeque<>();
     int slots;
     boolean remote;
+    boolean takesAnyPredicate;
   }
 
   Names() {
@@ -45,9 +46,20 @@ final class Names {
 
   /** For the body of a SERVICE, which is translated only to see how it uses its variables. */
   static Names remote() {
-    Names names = new Names();
+    Names names = takingAnyPredicate();
     names.query.remote = true;
     return names;
+  }
+
+  /** For where a predicate that other engines compute is no mistake. */
+  static Names takingAnyPredicate() {
+    Names names = new Names();
+    names.query.takesAnyPredicate = true;
+    return names;
+  }
+
+  boolean takesAnyPredicate() {
+    return query.takesAnyPredicate;
   }
 
   boolean isRemote() {

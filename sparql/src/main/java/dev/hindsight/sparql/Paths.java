@@ -55,8 +55,7 @@ final class Paths {
   }
 
   private Operand predicate(Node node) {
-    // An endpoint may well be an engine that computes it.
-    if (!names.isRemote() && node.isURI() && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
+    if (!names.takesAnyPredicate() && node.isURI() && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED, "unknown property function <" + node.getURI() + ">");
     }

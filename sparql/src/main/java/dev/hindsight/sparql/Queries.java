@@ -46,22 +46,27 @@ public final class Queries {
 
   /** The SELECT of the named variables, in that order, from an update's WHERE clause. */
   public static ParsedQuery select(Element where, List<String> variables) {
-    return selection(where, variables).checked();
+    return selection(where, variables, new Names()).checked();
+  }
+
+  /** As {@link #select}, for a pattern that is made from stored terms and not by a user. */
+  public static ParsedQuery lookUp(Element where, List<String> variables) {
+    return selection(where, variables, Names.takingAnyPredicate()).checked();
   }
 
   /** As {@link #select}, for an update that puts new values in the place of those it deletes. */
   public static ParsedQuery selectReplacements(Element where, List<String> variables) {
-    Translation translation = selection(where, variables);
+    Translation translation = selection(where, variables, new Names());
     translation.calls().forEach(KnownCall::checkArithmetic);
     return translation.checked();
   }
 
-  private static Translation selection(Element where, List<String> variables) {
+  private static Translation selection(Element where, List<String> variables, Names names) {
     Query query = new Query();
     query.setQuerySelectType();
     query.setQueryPattern(where);
     variables.forEach(query::addResultVar);
-    return withinStack(() -> Translator.translate(query));
+    return withinStack(() -> Translator.translate(query, names));
   }
 
   /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */

@@ -32,10 +32,14 @@ final class Translator {
   private Translator() {}
 
   static Translation translate(Query query) {
-    return new Translator().query(query);
+    return translate(query, new Names());
   }
 
-  private Translation query(Query query) {
+  static Translation translate(Query query, Names names) {
+    return new Translator().query(query, names);
+  }
+
+  private Translation query(Query query, Names names) {
     Form form = Form.valueOf(query.queryType().name());
     List<TemplateTriple> template = new ArrayList<>();
     if (form == Form.CONSTRUCT) {
@@ -50,7 +54,6 @@ final class Translator {
     } else if (form != Form.ASK) {
       outputs.addAll(Modifiers.projected(query));
     }
-    Names names = new Names();
     Algebra root = Modifiers.translate(query, outputs, names);
     Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
     List<Node> described = Objects.requireNonNullElse(query.getResultURIs(), List.of());

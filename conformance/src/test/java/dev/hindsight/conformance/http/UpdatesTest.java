@@ -53,6 +53,16 @@ class UpdatesTest extends OnSmallCluster {
   }
 
   @Test
+  void aDeleteTakesAStoredPredicateThatOtherEnginesCompute() {
+    String triple = "<urn:x> <http://jena.apache.org/text#query> 'aspirin'";
+    for (String delete : List.of("DELETE DATA { " + triple + " }", "DELETE WHERE { <urn:x> ?p ?o }")) {
+      client.update("INSERT DATA { " + triple + " }").ok();
+      client.update(delete).ok();
+      assertEquals(List.of(), client.quads());
+    }
+  }
+
+  @Test
   void blankNodesAreNewForEachRequestAndSolutionAndCanBeDeleted() {
     String shared = "INSERT DATA { _:x <urn:p> 1 GRAPH <urn:store:b> { _:x <urn:q> 2 } }";
     client.update(shared).ok();

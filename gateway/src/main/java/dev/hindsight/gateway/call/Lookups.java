@@ -115,7 +115,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
         new ElementNamedGraph(Var.alloc("g"), pattern(Nodes.node(predicate))),
         query ->
             select(
-                Queries.select(query, List.of("s", "o", "g")),
+                Queries.lookUp(query, List.of("s", "o", "g")),
                 Dataset.EVERYTHING,
                 row ->
                     quads.accept(

@@ -1,5 +1,6 @@
 package dev.hindsight.query.cache;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
- * commit since has touched the result's {@link Footprint}, and no store has gained a predicate, a
- * namespace or a graph. It must hear of every change, in order, before a query can see it.
+ * commit since has touched the result's {@link Footprint}, and the catalog still proves what its {@link
+ * Dependence} needs. It must hear of every change, in order, before a query can see it.
  */
 public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
@@ -47,7 +48,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private static final int CLOCK_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 32 << 20);
 
-  private static final int MAX_SHAPES = 10_000;
+  private static final int MAX_DEPENDENCE_BYTES = 4 << 20;
 
   /** Why a query had to run. */
   private enum Miss {
@@ -85,10 +86,13 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     /** A ledger that was rebuilt counts versions anew, but shares no summary with the old one. */
     final Summary summary;
 
+    final Dependence dependence;
+
     /** The newest version at which it is known to be the answer. */
     volatile long version;
 
-    Entry(Recorder recorder, long[] regions, Catalog catalog) {
+    Entry(Recorder recorder, long[] regions, Catalog catalog, Dependence dependence) {
+ this.dependence = dependence;
       columns =
           Arrays.stream(recorder.columns)
               .map(column -> Arrays.copyOf(column, recorder.rows))
@@ -111,7 +115,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     }
 
     int bytes() {
-      return 400 + text.length + 4 * (ends.length + rows * columns.length) + 8 * regions.length;
+      return 400 + text.length + 4 * (ends.length + rows * columns.length) + 8 * regions.length + dependence.bytes();
     }
 
     @Override
@@ -138,8 +142,12 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   /** A result is kept only from its second sighting on. */
   private final Sightings sightings = new Sightings();
 
-  private final Cache<String, Boolean> timeless =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
+  private final Cache<String, Optional<Dependence>> dependences =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_DEPENDENCE_BYTES)
+          .<String, Optional<Dependence>>weigher((_, known) -> known.map(Dependence::bytes).orElse(200))
+          .build();
 
   private final LongAdder hits = new LongAdder();
   private final Map<Miss, LongAdder> misses = new EnumMap<>(Miss.class);
@@ -174,10 +182,14 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   }
 
   public synchronized void changed(Change change, Catalog after) {
-    if (heard == null || heard.summary() != after.summary() || heard.homes() != after.homes()) {
-      clock.touchAll(after.version());
-    } else if (change instanceof CommitRecord record) {
+    boolean rehomed = heard == null || heard.homes() != after.homes();
+    if (heard != null && change instanceof CommitRecord record) {
       clock.touch(record, after.version());
+      if (rehomed) {
+        clock.touch(Dependence.HOMES, after.version());
+      }
+    } else if (rehomed) {
+      clock.touchAll(after.version());
     }
     heard = after;
   }
@@ -204,9 +216,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     return all;
   }
 
-  /** Whether a shape's answers depend on nothing but the data. */
-  private boolean canVouchFor(Shape shape) {
-    return timeless.get(shape.id(), _ -> Outline.of(shape).dependsOnDataAlone());
+  /** Empty if a shape's answers depend on more than the data. */
+  private Optional<Dependence> dependenceOf(Shape shape) {
+    return dependences.get(
+        shape.id(),
+        _ -> Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of));
   }
 
   @Override
@@ -221,7 +235,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     long version = query.catalog().version();
     Entry entry = entries.getIfPresent(key);
     if (entry != null
-        && entry.summary == query.catalog().summary()
+        && entry.dependence.holdsAcross(entry.summary, query.catalog().summary())
         && entry.firstVersion <= version
         && clock.untouchedSince(entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
@@ -253,11 +267,16 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       recorder = new Recorder(sink, footprint, query.shape().outputs().size(), memory);
       next.run(watched, recorder);
     }
+    Catalog catalog = query.catalog();
+    Dependence dependence = footprint.isTooLarge() ? null : dependenceOf(query.shape()).orElse(null);
+    if (dependence != null) {
+      dependence.addTo(footprint, catalog.summary());
+    }
     if (footprint.isTooLarge() || key.bytes() > MAX_ENTRY_BYTES) {
       tooLarge.increment();
-    } else if (canVouchFor(query.shape())
-        && (footprint.asked() & barred.applyAsLong(query.catalog().layout())) == 0) {
-      entries.put(key, new Entry(recorder, footprint.regions(), query.catalog()));
+    } else if (dependence != null
+        && (footprint.asked() & barred.applyAsLong(catalog.layout())) == 0) {
+      entries.put(key, new Entry(recorder, footprint.regions(), catalog, dependence));
       weigh();
       MemoryAccount.PROCESS.trimCaches();
     }

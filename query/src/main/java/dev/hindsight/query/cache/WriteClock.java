@@ -37,17 +37,20 @@ final class WriteClock {
   }
 
   void touch(CommitRecord record, long version) {
-    if (record.wholeStores() != 0 || version > MAX_VERSION) {
+    if (version > MAX_VERSION) {
       touchAll(version);
       return;
     }
+    for (long rest = record.wholeStores(); rest != 0; rest &= rest - 1) {
+      touch(Dependence.wholeStore(Long.numberOfTrailingZeros(rest)), version);
+    }
     for (CommitRecord.Effect effect : record.effects()) {
       List<CommitRecord.Key> keys = effect.keys();
-      if (keys == null) {
-        touchAll(version);
-        return;
-      }
       for (long predicate : new long[] {effect.predicate().hash(), Footprint.ANY}) {
+        if (keys == null) {
+          touch(Dependence.unlisted(predicate), version);
+          continue;
+        }
         touch(Footprint.region(Footprint.ANY, predicate, Footprint.ANY), version);
         for (CommitRecord.Key key : keys) {
           touch(Footprint.region(key.subject(), predicate, Footprint.ANY), version);

@@ -98,6 +98,17 @@ public final class Outline {
                 });
   }
 
+  /** Whether a plan may take the names of all graphs, or all predicates, from the catalog. */
+  public boolean listsCatalog() {
+    return items.stream()
+        .map(Item::operation)
+        .anyMatch(
+            operation ->
+                operation instanceof Operation.GraphNames
+                    || (operation instanceof Operation.Subquery subquery
+                        && QuickCount.listsPredicates(subquery)));
+  }
+
   /** Whether a copy covers all that this reads of some stores. */
   public boolean isLocal(Catalog catalog, long stores, Coverage coverage) {
     if (coverage == Coverage.NONE) {

@@ -89,6 +89,13 @@ record QuickCount(List<Tally> tallies, int[] keys, int[] slots) implements Opera
                 slots));
   }
 
+  /** Whether it may count each of the catalog's predicates in turn. */
+  static boolean listsPredicates(Operation.Subquery subquery) {
+    Block body = subquery.body();
+    return subquery.modifiers().stream().anyMatch(modifier -> applies(modifier, body))
+        && ((Pattern) body.items().getFirst().operation()).fixedPredicate() == null;
+  }
+
   private static Pattern with(Term predicate, Pattern pattern) {
     return new Pattern(
         pattern.subject(), new Operand.Constant(predicate), pattern.object(), pattern.graph());

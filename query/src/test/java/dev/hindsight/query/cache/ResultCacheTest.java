@@ -1,5 +1,7 @@
 package dev.hindsight.query.cache;
 
+import dev.hindsight.catalog.CommitRecordBuilder;
+import java.util.function.Supplier;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -64,6 +66,75 @@ class ResultCacheTest {
       }
       assertTrue(cache.hits() > 1500, "hits: " + cache.hits());
     }
+  }
+
+  @Test
+  void writesOfOtherPredicatesKeepAResultWhateverTheyAddToTheCatalog(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1, 1)) {
+      ResultCache cache = cache(stores);
+      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+      insert(stores, "o");
+      ask(stores, cache, text);
+      ask(stores, cache, text);
+      Quad other = TestFederation.quad(1, "t", "q", "v");
+      List<Runnable> writes =
+          List.of(
+              () -> stores.insert(1, List.of(other)),
+              () -> stores.insert(1, List.of(new Quad(Term.iri("urn:y:t"), other.predicate(), Term.TRUE, Term.iri("urn:new")))),
+              () -> stores.insert(1, many(1, "q")),
+              () -> stores.clear(1));
+
+      for (int done = 0; done < writes.size(); done++) {
+        writes.get(done).run();
+        ask(stores, cache, text);
+        assertEquals(done + 1, cache.hits());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aCachedAnswerFollowsWritesThatWidenTheCatalogOrListNoKeys(int seed, @TempDir Path folder) {
+    Random random = new Random(seed);
+    List<String> queries =
+        List.of(
+            "SELECT * { :s0 :p0 ?a . ?a :p1 ?b }",
+            "SELECT * { ?a :p2 :s1 OPTIONAL { ?a :p3 ?b } }",
+            "SELECT * { :s1 ?p ?o }",
+            "SELECT * { :s2 :p4* ?o }",
+            "SELECT * { GRAPH ?g {} }",
+            "SELECT * { GRAPH :g1-1 { ?s :p1 :s1 } }",
+            "SELECT (COUNT(*) AS ?n) { ?s :p5 ?o }",
+            "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
+            "SELECT ?p (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } } GROUP BY ?p");
+    try (TestFederation stores = new TestFederation(folder, 1, 2, 1)) {
+      ResultCache cache = cache(stores);
+      for (int step = 0; step < 80; step++) {
+        int store = random.nextInt(3);
+        String predicate = "p" + random.nextInt(6);
+        Supplier<Term> node = () -> Term.iri((random.nextInt(4) == 0 ? "urn:y:s" : "urn:x:s") + random.nextInt(3));
+        switch (random.nextInt(12)) {
+          case 0 -> stores.clear(store);
+          case 1 -> stores.insert(store, many(store, predicate));
+          default ->
+              stores.insert(
+                  store,
+                  List.of(new Quad(node.get(), Term.iri("urn:x:" + predicate), node.get(), Term.iri("urn:x:g" + store + "-" + random.nextInt(3)))));
+        }
+        for (String query : queries) {
+          String text = "PREFIX : <urn:x:> " + query;
+          assertEquals(sorted(stores.select(text)), sorted(ask(stores, cache, text)), text);
+        }
+      }
+      assertTrue(cache.hits() > 200, "hits: " + cache.hits());
+    }
+  }
+
+  /** More quads than a commit lists the keys of. */
+  private static List<Quad> many(int store, String predicate) {
+    return IntStream.rangeClosed(0, CommitRecordBuilder.MAX_KEYS)
+        .mapToObj(i -> TestFederation.quad(store, "s" + i, predicate, "s1"))
+        .toList();
   }
 
   @Test

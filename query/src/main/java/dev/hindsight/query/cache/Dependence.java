@@ -1,0 +1,74 @@
+package dev.hindsight.query.cache;
+
+import dev.hindsight.core.Terms;
+import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Term;
+import dev.hindsight.operators.Footprint;
+import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.Pattern;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * What a shape's answers depend on, besides the keys that a run looks up: the catalog's proofs that
+ * let it skip stores, and writes too large to list their keys.
+ *
+ * @param predicates those that its patterns name
+ * @param anyPredicate whether a pattern's predicate is a variable
+ * @param listsCatalog whether it takes the names of graphs or predicates from the catalog
+ */
+record Dependence(List<Term> predicates, boolean anyPredicate, boolean listsCatalog) {
+  /** Written when a graph is listed, or a prefix claimed or given up. */
+  static final long HOMES = Footprint.region(1, Footprint.ANY, Footprint.ANY);
+
+  static Dependence of(Outline outline) {
+    List<Pattern> patterns =
+        IntStream.range(0, outline.items()).mapToObj(outline::pattern).filter(Objects::nonNull).toList();
+    return new Dependence(
+        patterns.stream().map(Pattern::fixedPredicate).filter(Objects::nonNull).distinct().toList(),
+        patterns.stream().anyMatch(pattern -> pattern.fixedPredicate() == null),
+        outline.listsCatalog());
+  }
+
+  /** Written when any triple of a predicate may have been. */
+  static long unlisted(long predicate) {
+    return Footprint.region(2, predicate, Footprint.ANY);
+  }
+
+  /** Written when any triple of a store may have been. */
+  static long wholeStore(int store) {
+    return Footprint.region(3, store, Footprint.ANY);
+  }
+
+  int bytes() {
+    return Math.toIntExact(200 + Terms.bytesHeldBy(predicates));
+  }
+
+  /** Adds its regions to those of a run. */
+  void addTo(Footprint footprint, Summary summary) {
+    // With any predicate, it may read a store that is added later.
+    long stores = anyPredicate ? -1L : 0;
+    for (Term predicate : predicates) {
+      footprint.add(unlisted(predicate.hash()));
+      stores |= summary.stores(predicate);
+    }
+    for (; stores != 0; stores &= stores - 1) {
+      footprint.add(wholeStore(Long.numberOfTrailingZeros(stores)));
+    }
+    if (anyPredicate) {
+      footprint.add(unlisted(Footprint.ANY));
+    }
+    if (listsCatalog) {
+      footprint.add(HOMES);
+    }
+  }
+
+  /** Whether all that one summary proved to a run of the shape follows from another too. */
+  boolean holdsAcross(Summary then, Summary now) {
+    return then == now
+        || (!listsCatalog
+            && then.hasSameOrigin(now)
+            && predicates.stream().allMatch(predicate -> then.agreesWith(now, predicate)));
+  }
+}
