@@ -6,7 +6,7 @@ Found by a tester of learning. On a gateway that had restarted with the planners
 
 **Cause.** The gateway numbered the decision from its own empty memory, and answered before the log had it.
 
-**Fix.** `pin`, `unpin` and `forget` first hear all of the shape's planners that answer, and succeed only once one has stored the decision.
+**Fix.** `pin`, `unpin` and `forget` first hear all of the shape's planners that answer, and succeed only once one has stored the decision. The history now shows an unpin as `unpinned`, where it named the baseline.
 
 **Test.** `LearnerTest.anUnpinEitherOutranksTheStoredPinOrFails`.
 

@@ -64,6 +64,7 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
   public void check() {
     if (function.contains(":")) {
       Library.body(function, arguments.size());
+      checkPicture();
     } else if (isRegex()) {
       checkRegex();
     } else {
@@ -91,6 +92,13 @@ public record KnownCall(String function, List<@Nullable Argument> arguments) {
           && Span.of(constant) == null) {
         throw refusal(constant, "is no number, date or duration; to join strings, use CONCAT()");
       }
+    }
+  }
+
+  private void checkPicture() {
+    Term picture = function.equals(Library.FORMAT_NUMBER) ? constant(1) : null;
+    if (picture != null && NumberPicture.format(Term.integer(0), picture) == null) {
+      throw refusal(picture, "is not one of XPath's pictures, such as \"#,##0.00\" or \"0.0e0\"");
     }
   }
 

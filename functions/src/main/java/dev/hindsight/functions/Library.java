@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The functions that are named by IRIs: the casts, and those of XPath and of Jena. */
 public final class Library {
   private static final String FN = "http://www.w3.org/2005/xpath-functions#";
+  static final String FORMAT_NUMBER = FN + "format-number";
   private static final String MATH = "http://www.w3.org/2005/xpath-functions/math#";
   private static final String JENA = "http://jena.apache.org/ARQ/function#";
   private static final String OLD_JENA = "http://jena.hpl.hp.com/ARQ/function#";
@@ -61,7 +62,7 @@ public final class Library {
     define(FN + "normalize-space", 1, 1, in -> Texts.normalizeSpace(in[0]));
     define(FN + "normalize-unicode", 1, 2, Texts::normalizeUnicode);
     define(FN + "translate", 3, 3, Texts::translate);
-    define(FN + "format-number", 2, 2, in -> NumberPicture.format(in[0], in[1]));
+    define(FORMAT_NUMBER, 2, 2, in -> NumberPicture.format(in[0], in[1]));
     define(JENA + "strjoin", 1, ANY, in -> Texts.join(in[0], List.of(in).subList(1, in.length)));
     define(JENA + "substr", 2, 3, Texts::between);
     define(JENA + "substring", 2, 3, Texts::between);

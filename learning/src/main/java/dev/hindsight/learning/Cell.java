@@ -45,6 +45,12 @@ final class Cell {
   /** Whether so little is known that each run should be reported whole. */
   volatile boolean rare = true;
 
+  /**
+   * Whether its queries read some patterns from the copy, and others from stores. Gateways cover
+   * different parts, so a trial here then says nothing of them, nor theirs of this one.
+   */
+  volatile boolean mixed;
+
   /** The query that a trial is running, or ran last. */
   volatile @Nullable Query replaying;
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease is renewed by whichever gateway's turn comes first, and that one tells the rest. So
  * each shape has an owner, and when the owner is dead or sees none of its traffic, the next steps
- * in.
+ * in. A class that is {@linkplain Cell#mixed mixed} is renewed by each gateway for itself.
  */
 final class Guard {
   private static final int MAX_RUNNING = 16;
@@ -133,16 +133,25 @@ final class Guard {
   }
 
   void decide(Decision decision) {
-    hear(decision, true);
+    hear(decision, true, true);
     announce(decision);
+  }
+
+  void hearFromGateway(Decision decision) {
+    hear(decision, true, false);
+  }
+
+  void hearFromLog(Decision decision) {
+    hear(decision, false, false);
   }
 
   /**
    * Takes in a decision.
    *
    * @param leased whether its plan has just passed a trial, as opposed to coming from the log
+   * @param here whether that trial was this gateway's
    */
-  void hear(Decision decision, boolean leased) {
+  private void hear(Decision decision, boolean leased, boolean here) {
     boolean isNews = decisions.add(decision);
     KnownShape shape = shapes.apply(decision.shape());
     if (leased && (shape == null || !shape.cells.containsKey(decision.shapeClass()))) {
@@ -160,13 +169,14 @@ final class Guard {
         continue;
       }
       boolean runsAnother = !selection.pinned() && !selection.plan().id().equals(decision.plan());
-      if (isNews || (leased && !decision.isBaseline() && runsAnother)) {
+      boolean vouched = leased && (here || !cell.mixed);
+      if (isNews || (vouched && !decision.isBaseline() && runsAnother)) {
         cell.update(current -> selector.decided(cell, current));
         cell.study.lease.probation();
         cell.study.queriesOfThisPlan = 0;
         cell.rare = true;
       }
-      if (leased && cell.selected().plan().id().equals(decision.plan())) {
+      if (vouched && cell.selected().plan().id().equals(decision.plan())) {
         cell.study.lease.renew(System.nanoTime());
       }
     }
@@ -296,11 +306,17 @@ final class Guard {
       renewals++;
       Decision current = decisions.current(cell.shape.id, cell.key);
       Selection selection = cell.selected();
-      decide(
+      Decision renewal =
           current != null && current.plan().equals(plan.id())
               ? current
               : decisions.next(
-                  cell.shape.id, cell.key, plan, selection.forecast().mean(), selection.reason()));
+                  cell.shape.id, cell.key, plan, selection.forecast().mean(), selection.reason());
+      if (cell.mixed) {
+        hear(renewal, true, true);
+        log.append(renewal);
+      } else {
+        decide(renewal);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.wire.Fiber;
@@ -253,6 +254,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
   /** The guard vouches for a learned plan only on queries that it could replay. */
   private Selection select(Cell cell, Query query) {
     Selection selection = selector.select(cell, query.catalog());
+    boolean mixed =
+        !ShapeClass.isOnCopy(cell.shapeClass()) && query.mayReadCopy(cell.shape.outline);
+    if (cell.mixed != mixed) {
+      cell.mixed = mixed;
+    }
     return selection.isLearned() && !selection.pinned() && !QuerySample.canKeep(query)
         ? selection.running(
             selection.baseline(), selection.forecast(), "its constants are too long for trials")
@@ -297,14 +303,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
   }
 
   private void hearFromLog(Decision decision) {
-    guard.hear(decision, false);
+    guard.hearFromLog(decision);
   }
 
   private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
     return CompletableFuture.supplyAsync(
         () -> {
           PeerNews.News news = peers.hear(message);
-          news.decisions().forEach(decision -> guard.hear(decision, true));
+          news.decisions().forEach(guard::hearFromGateway);
           news.searches().forEach(search -> turns.hear(search, System.nanoTime()));
           return new byte[0];
         },

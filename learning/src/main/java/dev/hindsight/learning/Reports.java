@@ -199,8 +199,16 @@ final class Reports {
                 ? "all"
                 : Cell.describe(decision.shapeClass()),
         "number", decision.number(),
-        "plan", decision.isBaseline() ? Decisions.BASELINE : decision.plan(),
+        "plan", planOf(decision),
         "reason", decision.reason());
+  }
+
+  /** When a pin ends, each class goes back to its own plan, which need not be the baseline. */
+  private static String planOf(Decision decision) {
+    if (!decision.isBaseline()) {
+      return decision.plan();
+    }
+    return decision.shapeClass() == Decisions.WHOLE_SHAPE ? "unpinned" : Decisions.BASELINE;
   }
 
   private static Map<String, Object> period(ShapeTraffic.Period period) {

@@ -13,6 +13,8 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.FanOut;
+import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
@@ -25,6 +27,7 @@ import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Planner;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -35,6 +38,7 @@ import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -249,17 +253,47 @@ class LearnerTest {
 
   @Test
   void newCountsBringBackNoUntriedPlanAfterARevocation() {
-    learn(learner);
     Query query = query(text(misjudged, 0), false);
-    long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());
+    Decisions decisions = new Decisions();
+    Selector selector = new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
+    Cell cell = new KnownShape(query.shape(), false).cellOf(query);
+    // History says that the baseline's second step gives far more rows than the catalog thinks.
+    var moves = selector.select(cell, stores.catalog()).baseline().choices().blocks().getFirst();
+    Map<Long, FanOut> seen = new HashMap<>();
+    for (int at = 1; at < moves.size(); at++) {
+      Step step = moves.get(at).step();
+      long key = Beliefs.key(step);
+      seen.put(key, new FanOut(key, step.signature(), 100, at == 1 ? 1e5 : 1e-3, 1));
+    }
+    cell.fanOuts = seen;
+    stores.overcount(1, Term.iri("urn:x:a"), 40_000);
+    assertTrue(selector.select(cell, stores.catalog()).isLearned());
+
+    decisions.add(decisions.next(shapeId(), cell.key, null, 0, "revoked"));
+    cell.update(current -> selector.decided(cell, current));
+    stores.overcount(1, Term.iri("urn:x:a"), 400_000);
+
+    assertFalse(selector.select(cell, stores.catalog()).isLearned());
+  }
+
+  @Test
+  void aGatewayThatCoversPartOfAShapeTakesNoLeaseFromAnother() {
+    Term covered = Term.iri("urn:x:has");
+    Query query =
+        query(text(misjudged, 0), false)
+            .on(stores.copy(predicate -> covered.equals(predicate) ? -1L : 0));
+    Outline outline = Outline.of(query.shape());
+    long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
+    Choices other = Planner.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
     learner.explain(query, false);
-    tell(new Decision(shapeId(), shapeClass << 1, 100, "", new byte[0], 0, 0, "revoked"));
 
-    stores.overcount(3, Term.iri("urn:x:kind"), 1_000_000);
-    stores.overcount(0, Term.iri("urn:x:has"), 1_000_000);
+    tell(
+        new Decisions()
+            .next(shapeId(), shapeClass << 1, new PreparedPlan(outline, other), 1e6, "it won"));
 
-    String why = "" + learner.explain(query(text(misjudged, 0), false), false);
-    assertFalse(why.contains("new counts predict"), why);
+    var shown = (Map<?, ?>) ((List<?>) learner.shape(shapeId()).get("classes")).getFirst();
+    assertEquals("learned", shown.get("source"));
+    assertEquals(0L, shown.get("leaseSeconds"));
   }
 
   @Test
@@ -296,6 +330,8 @@ class LearnerTest {
     until(() -> !((List<?>) other.shape(shapeId()).get("changes")).isEmpty());
     assertEquals(false, other.shape(shapeId()).get("pinned"));
     assertEquals(false, restarted.shape(shapeId()).get("pinned"));
+    var last = (Map<?, ?>) ((List<?>) other.shape(shapeId()).get("changes")).getLast();
+    assertEquals("unpinned", last.get("plan"));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.hindsight.sparql;
 
-import dev.hindsight.rdf.References;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.Nodes;
+import dev.hindsight.rdf.References;
 import dev.hindsight.rdf.TermRules;
 import java.io.FilterReader;
 import java.io.IOException;

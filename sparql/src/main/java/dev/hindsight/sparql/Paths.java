@@ -55,7 +55,9 @@ final class Paths {
   }
 
   private Operand predicate(Node node) {
-    if (!names.takesAnyPredicate() && node.isURI() && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
+    if (!names.takesAnyPredicate()
+        && node.isURI()
+        && PROPERTY_FUNCTION.matcher(node.getURI()).matches()) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED, "unknown property function <" + node.getURI() + ">");
     }

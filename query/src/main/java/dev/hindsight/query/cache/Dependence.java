@@ -1,8 +1,8 @@
 package dev.hindsight.query.cache;
 
-import dev.hindsight.core.Terms;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Pattern;
@@ -24,7 +24,10 @@ record Dependence(List<Term> predicates, boolean anyPredicate, boolean listsCata
 
   static Dependence of(Outline outline) {
     List<Pattern> patterns =
-        IntStream.range(0, outline.items()).mapToObj(outline::pattern).filter(Objects::nonNull).toList();
+        IntStream.range(0, outline.items())
+            .mapToObj(outline::pattern)
+            .filter(Objects::nonNull)
+            .toList();
     return new Dependence(
         patterns.stream().map(Pattern::fixedPredicate).filter(Objects::nonNull).distinct().toList(),
         patterns.stream().anyMatch(pattern -> pattern.fixedPredicate() == null),

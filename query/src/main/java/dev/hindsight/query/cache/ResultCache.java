@@ -1,6 +1,5 @@
 package dev.hindsight.query.cache;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -32,14 +31,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a repeated query from memory when that is provably its answer at the query's snapshot: no
- * commit since has touched the result's {@link Footprint}, and the catalog still proves what its {@link
- * Dependence} needs. It must hear of every change, in order, before a query can see it.
+ * commit since has touched the result's {@link Footprint}, and the catalog still proves what its
+ * {@link Dependence} needs. It must hear of every change, in order, before a query can see it.
  */
 public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 6;
@@ -92,7 +92,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     volatile long version;
 
     Entry(Recorder recorder, long[] regions, Catalog catalog, Dependence dependence) {
- this.dependence = dependence;
+      this.dependence = dependence;
       columns =
           Arrays.stream(recorder.columns)
               .map(column -> Arrays.copyOf(column, recorder.rows))
@@ -115,7 +115,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     }
 
     int bytes() {
-      return 400 + text.length + 4 * (ends.length + rows * columns.length) + 8 * regions.length + dependence.bytes();
+      return 400
+          + text.length
+          + 4 * (ends.length + rows * columns.length)
+          + 8 * regions.length
+          + dependence.bytes();
     }
 
     @Override
@@ -146,7 +150,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_DEPENDENCE_BYTES)
-          .<String, Optional<Dependence>>weigher((_, known) -> known.map(Dependence::bytes).orElse(200))
+          .<String, Optional<Dependence>>weigher(
+              (_, known) -> known.map(Dependence::bytes).orElse(200))
           .build();
 
   private final LongAdder hits = new LongAdder();
@@ -220,7 +225,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
   private Optional<Dependence> dependenceOf(Shape shape) {
     return dependences.get(
         shape.id(),
-        _ -> Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of));
+        _ ->
+            Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of));
   }
 
   @Override
@@ -268,7 +274,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       next.run(watched, recorder);
     }
     Catalog catalog = query.catalog();
-    Dependence dependence = footprint.isTooLarge() ? null : dependenceOf(query.shape()).orElse(null);
+    Dependence dependence =
+        footprint.isTooLarge() ? null : dependenceOf(query.shape()).orElse(null);
     if (dependence != null) {
       dependence.addTo(footprint, catalog.summary());
     }

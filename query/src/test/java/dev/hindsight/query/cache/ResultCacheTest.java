@@ -1,10 +1,9 @@
 package dev.hindsight.query.cache;
 
-import dev.hindsight.catalog.CommitRecordBuilder;
-import java.util.function.Supplier;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -24,6 +23,7 @@ import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,15 @@ class ResultCacheTest {
       List<Runnable> writes =
           List.of(
               () -> stores.insert(1, List.of(other)),
-              () -> stores.insert(1, List.of(new Quad(Term.iri("urn:y:t"), other.predicate(), Term.TRUE, Term.iri("urn:new")))),
+              () ->
+                  stores.insert(
+                      1,
+                      List.of(
+                          new Quad(
+                              Term.iri("urn:y:t"),
+                              other.predicate(),
+                              Term.TRUE,
+                              Term.iri("urn:new")))),
               () -> stores.insert(1, many(1, "q")),
               () -> stores.clear(1));
 
@@ -112,14 +120,20 @@ class ResultCacheTest {
       for (int step = 0; step < 80; step++) {
         int store = random.nextInt(3);
         String predicate = "p" + random.nextInt(6);
-        Supplier<Term> node = () -> Term.iri((random.nextInt(4) == 0 ? "urn:y:s" : "urn:x:s") + random.nextInt(3));
+        Supplier<Term> node =
+            () -> Term.iri((random.nextInt(4) == 0 ? "urn:y:s" : "urn:x:s") + random.nextInt(3));
         switch (random.nextInt(12)) {
           case 0 -> stores.clear(store);
           case 1 -> stores.insert(store, many(store, predicate));
           default ->
               stores.insert(
                   store,
-                  List.of(new Quad(node.get(), Term.iri("urn:x:" + predicate), node.get(), Term.iri("urn:x:g" + store + "-" + random.nextInt(3)))));
+                  List.of(
+                      new Quad(
+                          node.get(),
+                          Term.iri("urn:x:" + predicate),
+                          node.get(),
+                          Term.iri("urn:x:g" + store + "-" + random.nextInt(3)))));
         }
         for (String query : queries) {
           String text = "PREFIX : <urn:x:> " + query;
