@@ -1,23 +1,25 @@
 // Sends updates, and keeps the key of each until it is known what became of it.
 
-import { call, form } from "./api.js";
+import { call, form, token } from "./api.js";
 import { html } from "./dom.js";
 import { notify } from "./notices.js";
 
 const DOUBLE_CLICK_MILLIS = 1000;
 const SHOWN_CHARACTERS = 80;
 const UNSETTLED = "unsettled update ";
-const ADVICE = "The update may have been applied. Run the same text again, and it is applied only once.";
+const ADVICE = "The update may have been applied. Run the same text again on this gateway, as the same user, and it is applied only once.";
+const OTHER_TOKEN =
+  "This text was sent with another token, and may have been applied. As another user you would apply it again. Send it?";
 
 /** The texts that are on their way, and the last one with the time when it was asked for or ended. */
 const sent = new Set();
 let last;
 
-/** Stands for a text that may be too long to store. The gateway refuses a key with another text. */
-function entryOf(text) {
+/** Stands for a text that is too long to store, or secret. The gateway refuses a key with another text. */
+function print(text) {
   let hash = 0;
   for (let at = 0; at < text.length; at++) hash = (Math.imul(hash, 31) + text.charCodeAt(at)) | 0;
-  return `${UNSETTLED}${text.length} ${hash}`;
+  return `${text.length} ${hash}`;
 }
 
 export const beginning = (text) =>
@@ -32,15 +34,21 @@ export function isRepeat(text) {
 
 /** Returns what to tell of the commit, or throws what to tell of the failure. */
 export async function sendUpdate(text, signal) {
-  const entry = entryOf(text);
+  const entry = UNSETTLED + print(text);
   const earlier = JSON.parse(localStorage.getItem(entry));
+  const sender = print(token());
+  // Keys are per user, and only the gateway knows whose a token is.
+  const sameSender = earlier?.sender === sender;
+  if (earlier && !sameSender && !confirm(OTHER_TOKEN)) {
+    throw new Error("The update was not sent. To settle the earlier try, run it with the token that it had.");
+  }
   const key = earlier?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
-  localStorage.setItem(entry, JSON.stringify({ key, text: text.slice(0, SHOWN_CHARACTERS + 1) }));
+  localStorage.setItem(entry, JSON.stringify({ key, sender, text: text.slice(0, SHOWN_CHARACTERS + 1) }));
   sent.add(text);
   try {
     const response = await call("update", { ...form({ update: text }), headers: { "Idempotency-Key": key }, signal });
     localStorage.removeItem(entry);
-    const repeat = earlier ? " This settles the earlier try of the same text: the two applied once." : "";
+    const repeat = sameSender ? " This settles the earlier try of the same text: the two applied once." : "";
     return `Committed as version ${response.headers.get("Hindsight-Version")}.${repeat}`;
   } catch (failure) {
     // A refusal of a repeat says nothing of the first try.

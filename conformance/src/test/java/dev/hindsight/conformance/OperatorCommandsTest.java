@@ -58,6 +58,60 @@ class OperatorCommandsTest {
     }
   }
 
+  /** Its output fails just when it tells of the new voter. */
+  private static void interruptDrain(TestCluster cluster) {
+    PrintStream usual = System.out;
+    System.setOut(
+        new PrintStream(
+            new OutputStream() {
+              @Override
+              public void write(int unit) {
+                throw new IllegalStateException("interrupted");
+              }
+            },
+            true,
+            UTF_8));
+    try {
+      assertThrows(
+          IllegalStateException.class,
+          () -> cluster.command("drain", "node-2", "--on=node-3,node-4"));
+    } finally {
+      System.setOut(usual);
+    }
+  }
+
+  @Test
+  void aDrainWhoseTargetDiedGoesOnWithAnother() throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      for (int added = 0; added < 4; added++) {
+        cluster.command("add-node");
+      }
+      cluster.command("add-store", "b", "--replicas=3", "--on=node-1,node-2,node-5");
+      interruptDrain(cluster);
+      cluster.local().process("node-3").kill();
+      cluster.command("drain", "node-2", "--on=node-4");
+      assertEquals(List.of("node-1", "node-5", "node-4"), shardOf("b", cluster).voters());
+    }
+  }
+
+  @Test
+  void theLastGatewayStaysThoughAnotherCommandRemovedTheOtherMeanwhile() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.up("--replicas=1", "--ledgers=1", "--gateways=2", "--planners=1")) {
+      LocalCluster asOpenedBefore = cluster.local();
+      cluster.command("remove-node", "gateway-1");
+      assertThrows(
+          RuntimeException.class,
+          () ->
+              asOpenedBefore.reconfigure(
+                  present ->
+                      present.withNodes(
+                          present.nodes().stream()
+                              .filter(node -> !node.has(Role.GATEWAY))
+                              .toList())));
+    }
+  }
+
   @Test
   void aDrainThatWasInterruptedEndsWithAsManyVotersAsItBeganWith() throws Exception {
     try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
@@ -65,25 +119,7 @@ class OperatorCommandsTest {
       cluster.command("add-node");
       cluster.command("add-node");
       cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
-      // Its output fails just when it tells of the new voter.
-      PrintStream usual = System.out;
-      System.setOut(
-          new PrintStream(
-              new OutputStream() {
-                @Override
-                public void write(int unit) {
-                  throw new IllegalStateException("interrupted");
-                }
-              },
-              true,
-              UTF_8));
-      try {
-        assertThrows(
-            IllegalStateException.class,
-            () -> cluster.command("drain", "node-2", "--on=node-3,node-4"));
-      } finally {
-        System.setOut(usual);
-      }
+      interruptDrain(cluster);
       assertEquals(2, shardOf("b", cluster).voters().size());
       cluster.command("drain", "node-2", "--on=node-3,node-4");
       assertEquals(1, shardOf("b", cluster).voters().size());

@@ -127,11 +127,16 @@ final class DrainCommand extends ChangeCommand {
       throws IOException {
     Path file = moveFile(changer, shard);
     String begun = Files.exists(file) ? TextFiles.read(file) : "";
-    if (shard.nodes().contains(begun)) {
+    if (shard.nodes().contains(begun)
+        && (on.isEmpty() || on.contains(begun))
+        && changer.operator().report(begun).state().answers()) {
       return begun;
     }
     String chosen = choose(changer, shard, taken);
     if (chosen != null) {
+      if (shard.nodes().contains(begun)) {
+        changer.dropCopy(shard, begun);
+      }
       TextFiles.writePrivate(file, chosen);
     }
     return chosen;

@@ -214,19 +214,20 @@ final class NodeCommands {
           !node.has(Role.LEDGER) && !node.has(Role.PLANNER),
           "a ledger member or planner can be replaced, but not removed");
       Usage.require(
-          !cluster.config().namesWith(Role.GATEWAY).equals(List.of(name)),
-          name + " is the only gateway");
-      Usage.require(
           changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
           name + " still holds shards; drain it first");
-      changer.amend(new LayoutChange.SetAddress(name, ""));
-      if (cluster.isLocal()) {
-        cluster.stop(List.of(name));
-      }
       cluster.reconfigure(
-          present ->
-              present.withNodes(
-                  present.nodes().stream().filter(other -> !other.name().equals(name)).toList()));
+          present -> {
+            Usage.require(
+                !present.namesWith(Role.GATEWAY).equals(List.of(name)),
+                name + " is the only gateway");
+            changer.amend(new LayoutChange.SetAddress(name, ""));
+            if (cluster.isLocal()) {
+              cluster.stop(List.of(name));
+            }
+            return present.withNodes(
+                present.nodes().stream().filter(other -> !other.name().equals(name)).toList());
+          });
       System.out.println(name + " is no longer part of the cluster.");
     }
   }

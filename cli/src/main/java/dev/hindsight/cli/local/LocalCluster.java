@@ -148,7 +148,9 @@ public final class LocalCluster {
     try (FileChannel lock = FileChannel.open(folder.resolve(LOCK_FILE), CREATE, WRITE);
         FileLock _ = lock.lock()) {
       config = ClusterConfig.read(file);
-      ClusterConfig next = edit.of(config).keepingGraphBaseOf(config);
+      ClusterConfig edited = edit.of(config);
+      Usage.require(!edited.namesWith(Role.GATEWAY).isEmpty(), "the only gateway must stay");
+      ClusterConfig next = edited.keepingGraphBaseOf(config);
       next.write(file);
       config = next;
     }

@@ -149,6 +149,16 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void anUnsettledUpdateIsNotRepeatedUnaskedUnderAnotherToken() {
+    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
+    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "may have been applied");
+    browser.script("sessionStorage.setItem('token', 'another')");
+    browser.open(client.url());
+    browser.script("window.confirm = () => false");
+    submit("Run", "INSERT DATA { [] <urn:p> 1 }", "was not sent");
+  }
+
+  @Test
   void aLinkTakesTheOldResultAwayAndLeavesTheDraftAtHand() {
     submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Committed");
     browser.script("location.hash = '#query/' + encodeURIComponent('ASK { ?linked ?p ?o }')");

@@ -227,6 +227,37 @@ class EndedAccessTest {
   }
 
   @Test
+  void aNewKeyThatOneGatewayHasSeenWorksOnAnotherInAnOutage() throws Exception {
+    List<Client> gateways = cluster.gateways(List.of("one", "two"), ROOT, 0);
+    String token;
+    try (TestProvider provider = new TestProvider()) {
+      signOnWith(provider);
+      for (Client gateway : gateways) {
+        // A stranger's token makes each fetch the keys by itself.
+        try (TestProvider stranger = new TestProvider()) {
+          Fiber.sleepNanos(600_000_000);
+          gateway.token(stranger.sign(provider.claims("x", "readers"))).query(ASK);
+        }
+      }
+      provider.rotateKey();
+      token = provider.sign(provider.claims("ann", "readers"));
+      await(() -> gateways.getFirst().token(token).query(ASK).status() == 200);
+    }
+    gateways.getLast().token(token).query(ASK).ok();
+  }
+
+  @Test
+  void aRevocationThatIsRepeatedUnderItsKeySparesTheSuccessor() {
+    Client gateway = cluster.gateway(ROOT, List.of(), List.of());
+    Client root = gateway.token(ROOT);
+    make(root, "ann", "read", "*");
+    root.with("Idempotency-Key", "rotate").send("DELETE", "/tokens/ann").ok();
+    Client successor = gateway.token(make(root, "ann", "read", "*"));
+    root.with("Idempotency-Key", "rotate").send("DELETE", "/tokens/ann").ok();
+    successor.query(ASK).ok();
+  }
+
+  @Test
   void aGraphWithAnyBlankLabelCanBePlacedAsARestoreDoes() {
     Client gateway = cluster.gateway();
     String target = "/load?format=nq&keep-labels=true";

@@ -86,6 +86,11 @@ final class ProviderKeys {
   /** The keys, after a token has matched none of them. */
   synchronized JWKSet renewed() {
     fetchAfter(BETWEEN_DOUBTS);
+    Fetched stored = stored();
+    if (own != null && stored != null && stored.millis() > own.millis()) {
+      // Another gateway has reached the provider since this one did.
+      own = stored;
+    }
     return current();
   }
 

@@ -8,6 +8,7 @@ import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
 import java.util.Comparator;
@@ -111,12 +112,10 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     if (!path.isEmpty()) {
       exchange.allow("DELETE");
       try {
-        tokens.revoke(
-            call.caller(),
-            rights,
-            call.catalog(),
-            path.getFirst(),
-            call.parameters().flag("keep-made"));
+        String name = path.getFirst();
+        boolean keepMade = call.parameters().flag("keep-made");
+        new Commits(call, () -> "revoke " + keepMade + " " + name)
+            .once(() -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));
       } finally {
         // It may be in force even if it is not acknowledged.
         tellGateways.run();

@@ -22,6 +22,7 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
+import dev.hindsight.writer.Writer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -132,6 +133,17 @@ public final class Commits {
       long version = Fiber.await(call.backend().writer().recall(key)).orElseThrow(() -> failure);
       call.exchange().response().header(Call.VERSION, version);
       return version;
+    }
+  }
+
+  /** Makes a change that is not of the data, unless a request with this key has made it. */
+  public void once(Runnable change) {
+    Writer writer = call.backend().writer();
+    if (!hasKey()) {
+      change.run();
+    } else if (Fiber.await(writer.recall(key)).isEmpty()) {
+      change.run();
+      Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(key)));
     }
   }
 

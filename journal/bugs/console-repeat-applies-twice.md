@@ -1,0 +1,10 @@
+# The console promised that a repeat applies once, where it could not
+
+Status: fixed
+
+- **Found by** a tester of the fixes to access and to the commands.
+- **How it showed.** After a lost answer, a run with another token applied the update again, and said that the two had applied once.
+- **Cause.** Keys are per user, and the browser keeps them for each gateway's address.
+- **Fix.** Under another token the console asks first, and claims nothing. Its advice names the gateway and the user.
+- **Test.** `ConsoleTest.anUnsettledUpdateIsNotRepeatedUnaskedUnderAnotherToken`
+- **Notes.** Another gateway's page cannot see the key, so there the same text is a new update.
