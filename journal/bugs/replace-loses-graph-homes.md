@@ -13,3 +13,4 @@ Found by a tester. After a replacement with thousands of predicates under a clai
 **Folders that have the fault.** `StrayGraphs` reads, once, each store that 0.2.0 emptied, and lists the graphs that it finds without a home. Triples that later went to the default store under such a name are moved to join it.
 If someone has since filled that name in a third store, either move would show data to new readers. The gateway then logs the name, and repairs it at a later start, once that graph is empty.
 The test is `GraphHomesTest.graphsThatAnEarlierReleaseLeftWithoutAHomeComeBackAtTheNextStart`.
+At first only `/ready` waited for this. A real upgrade showed that `cluster up` asks the node's status instead, and one query came too early; that waits too now.

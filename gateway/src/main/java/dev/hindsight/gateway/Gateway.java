@@ -92,6 +92,7 @@ public final class Gateway implements AutoCloseable {
   private final AuditLog audit;
   private final Probes probes;
   private final Router router;
+  private final StrayGraphs strays;
   private final @Nullable CertificateWatch certificate;
   private final HttpServer server;
 
@@ -208,7 +209,8 @@ public final class Gateway implements AutoCloseable {
       throw cannotListen;
     }
     int place = Math.max(0, gateways.indexOf(network.self()));
-    probes.unreadyWhile(new StrayGraphs(backend, network.loops().next(), chores, place)::holdsBack);
+    strays = new StrayGraphs(backend, network.loops().next(), chores, place);
+    probes.unreadyWhile(strays::holdsBack);
     chores.scheduleWithFixedDelay(
         news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
@@ -288,6 +290,11 @@ public final class Gateway implements AutoCloseable {
   /** Has the serving copy built, as a query would. */
   public void prepareCopy() {
     Optional.ofNullable(ledger.latest()).ifPresent(copies::at);
+  }
+
+  /** Whether it is still looking for graphs that an earlier release left without a home. */
+  public boolean isRepairing() {
+    return strays.holdsBack();
   }
 
   public boolean isBuildingCopy() {

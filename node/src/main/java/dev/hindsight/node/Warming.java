@@ -79,6 +79,10 @@ final class Warming implements AutoCloseable {
 
   /** Whether the gateway should not be sent traffic yet. */
   boolean holdsBack() {
+    return isCold() || gateway.isRepairing();
+  }
+
+  private boolean isCold() {
     return holding && hasData();
   }
 
@@ -89,7 +93,7 @@ final class Warming implements AutoCloseable {
       while (ledger.latest() == null && !closed) {
         Fiber.sleepNanos(TICK.toNanos() / 10);
       }
-      if (holdsBack()) {
+      if (isCold()) {
         warmBeforeTraffic();
       } else {
         holding = false;
