@@ -31,7 +31,7 @@ public final class JoinTable {
   }
 
   /** A copy of its rows, as a column for each slot. */
-  int[][] columns() {
+  public int[][] columns() {
     return Arrays.stream(columns).map(column -> Arrays.copyOf(column, size)).toArray(int[][]::new);
   }
 

@@ -34,6 +34,8 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11TokenManager;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.lang.sparql_11.javacc.TokenMgrError;
 import org.apache.jena.sparql.modify.UpdateRequestSink;
+import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementService;
 import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.UpdateRequest;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +171,33 @@ final class JenaParser extends SPARQLParser11 {
         - (enclosing.isEmpty() ? 0 : enclosing.getFirst().aggregateDepth);
   }
 
+  /** Those of the groups inside it have been dealt with, so the last keywords are its own. */
+  @Override
+  protected void endGroup(ElementGroup group) {
+    super.endGroup(group);
+    for (int at = group.size() - 1; at >= 0; at--) {
+      if (group.get(at) instanceof ElementService service) {
+        WrittenService written =
+            new WrittenService(
+                service, tokens().services.pop(), getPrologue().getBaseURI(), this::constant);
+        tokens().charge(written.query().length());
+        group.getElements().set(at, written);
+      }
+    }
+  }
+
+  private @Nullable Term constant(Token at) {
+    return switch (at.kind) {
+      case IRIref -> Term.iri(resolveQuotedIRI(at.image, at.beginLine, at.beginColumn));
+      case PNAME_NS, PNAME_LN -> Term.iri(resolvePName(at.image, at.beginLine, at.beginColumn));
+      case STRING_LITERAL1, STRING_LITERAL2 ->
+          Term.string(unescapeStr(stripQuotes(at.image), at.beginLine, at.beginColumn));
+      case STRING_LITERAL_LONG1, STRING_LITERAL_LONG2 ->
+          Term.string(unescapeStr(stripQuotes3(at.image), at.beginLine, at.beginColumn));
+      default -> null;
+    };
+  }
+
   // Jena would take the dot segments out of an absolute IRI, which makes it another term,
   // and leave a reference such as <a[1]> unresolved.
   @Override
@@ -293,6 +322,11 @@ final class JenaParser extends SPARQLParser11 {
     private final int[] bindsAtDepth = new int[MAX_BRACKET_DEPTH + 1];
     private final Set<String> variables = new HashSet<>();
     private final LongConsumer meter = ParseMeter.current();
+
+    /** The keywords of the SERVICEs whose groups have not ended, from the last. */
+    private final Deque<WrittenService.Keyword> services = new ArrayDeque<>();
+
+    private int serviceCount;
     private int depth;
     private int listMembers;
     private long bytes;
@@ -335,6 +369,7 @@ final class JenaParser extends SPARQLParser11 {
           token.kind = IRIref;
           token.image = StatisticalAggregates.iriToken(token.image);
         }
+        case SERVICE -> services.push(new WrittenService.Keyword(token, serviceCount++));
         case DOT -> listMembers = 0;
         case VAR1, VAR2 -> {
           variables.add(token.image.substring(1));

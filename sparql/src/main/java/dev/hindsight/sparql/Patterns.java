@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Node;
-import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.syntax.Element;
@@ -224,10 +223,6 @@ final class Patterns {
   }
 
   private Algebra service(ElementService service) {
-    Query remote = new Query();
-    remote.setQuerySelectType();
-    remote.setQueryResultStar(true);
-    remote.setQueryPattern(service.getElement());
     Map<String, Integer> variables = new TreeMap<>();
     for (Var variable : inScope(service.getElement())) {
       variables.put(variable.getVarName(), names.slot(variable));
@@ -236,7 +231,7 @@ final class Patterns {
     boolean joinable = isJoinable(new Patterns(own).translate(service.getElement()));
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
-        remote.serialize(org.apache.jena.query.Syntax.syntaxSPARQL_11),
+        ((WrittenService) service).query(),
         variables,
         service.getSilent(),
         joinable ? List.of() : names.slots(own.named()));

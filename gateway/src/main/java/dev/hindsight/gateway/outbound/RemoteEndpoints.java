@@ -6,14 +6,15 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
-import dev.hindsight.rdf.BlankLabels;
-import dev.hindsight.rdf.Nodes;
+import dev.hindsight.rdf.DeclaredCharset;
+import dev.hindsight.rdf.EncodedText;
 import dev.hindsight.wire.Fiber;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ProxyInputStream;
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.jena.query.ARQ;
-import org.apache.jena.riot.resultset.ResultSetLang;
-import org.apache.jena.riot.rowset.RowSetReaderRegistry;
-import org.apache.jena.sparql.engine.binding.Binding;
-import org.apache.jena.sparql.exec.RowSet;
-import org.apache.jena.sys.JenaSystem;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SERVICE by asking other SPARQL endpoints. */
@@ -37,24 +31,22 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
   private static final int PAGE_ROWS = 4096;
   private static final int PAGE_BYTES = 1 << 20;
 
-  static {
-    JenaSystem.init();
-  }
-
   @Override
   public Solutions select(String endpoint, String query, Deadline deadline) {
     return new Answer(endpoint, "query=" + URLEncoder.encode(query, UTF_8), deadline);
   }
+
+  private record Opened(ResultReader rows, DeclaredCharset declared, Charset encoding) {}
 
   /** A worker reads each page when it is asked for, so no thread waits for a slow query. */
   private final class Answer implements Solutions {
     private final String endpoint;
     private final String form;
     private final Deadline deadline;
-    private final String blankPrefix = BlankLabels.freshPrefix();
     private volatile @Nullable InputStream body;
     private volatile boolean closed;
-    private @Nullable RowSet rows;
+    private @Nullable Opened opened;
+    private boolean ended;
     private long pageBytes;
 
     Answer(String endpoint, String form, Deadline deadline) {
@@ -79,27 +71,34 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
       List<Map<String, Term>> page = new ArrayList<>();
       pageBytes = 0;
       try {
-        if (rows == null) {
-          rows = open();
+        if (opened == null) {
+          opened = open();
         }
-        while (page.size() < PAGE_ROWS
-            && (page.isEmpty() || pageBytes < PAGE_BYTES)
-            && rows.hasNext()) {
-          page.add(solution(rows.next()));
+        while (!ended && page.size() < PAGE_ROWS && (page.isEmpty() || pageBytes < PAGE_BYTES)) {
+          Map<String, Term> solution = opened.rows.next();
+          ended = solution == null;
+          if (solution != null) {
+            page.add(solution);
+          }
+        }
+        String problem = opened.declared.problem(opened.encoding);
+        if (problem != null) {
+          throw Fetcher.failed(endpoint, problem);
         }
         return page;
       } catch (HindsightException ours) {
         throw ours;
-      } catch (RuntimeException unreadable) {
-        Throwable cause = ExceptionUtils.getRootCause(unreadable);
+      } catch (CharacterCodingException _) {
+        throw Fetcher.failed(endpoint, "its answer is not UTF-8");
+      } catch (IOException | RuntimeException unreadable) {
         throw Fetcher.failed(
             endpoint,
             "its answer is cut short or is no SPARQL result: "
-                + String.valueOf(cause.getMessage()).lines().findFirst().orElse(""));
+                + String.valueOf(unreadable.getMessage()).lines().findFirst().orElse(""));
       }
     }
 
-    private RowSet open() {
+    private Opened open() throws IOException {
       Fetcher.Fetched<InputStream> answer = fetcher.post(endpoint, ACCEPT, form, deadline);
       body = answer.body();
       if (closed) {
@@ -115,24 +114,13 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
               }
             }
           };
-      var syntax =
-          answer.mediaType().endsWith("xml") ? ResultSetLang.RS_XML : ResultSetLang.RS_JSON;
-      return RowSetReaderRegistry.createReader(syntax).read(counted, ARQ.getContext());
-    }
-
-    private Map<String, Term> solution(Binding binding) {
-      Map<String, Term> solution = new HashMap<>();
-      binding.forEach(
-          (variable, node) ->
-              solution.put(
-                  variable.getVarName(),
-                  node.isBlank() ? blank(node.getBlankNodeLabel()) : Nodes.term(node)));
-      return solution;
-    }
-
-    /** A label means one node within one answer, and may hold any character. */
-    private Term blank(String label) {
-      return Term.blank(blankPrefix + HexFormat.of().formatHex(label.getBytes(UTF_8)));
+      DeclaredCharset declared = new DeclaredCharset(counted, answer.charset());
+      boolean xml = answer.mediaType().endsWith("xml");
+      EncodedText text = xml ? EncodedText.xml(declared) : EncodedText.utf8(declared);
+      return new Opened(
+          xml ? new XmlResultReader(text.reader()) : new JsonResultReader(text.reader()),
+          declared,
+          text.encoding());
     }
 
     /** It ends a read that a worker is blocked in. */

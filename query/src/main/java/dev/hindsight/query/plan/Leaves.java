@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that only a gateway has. */
@@ -59,8 +60,9 @@ public interface Leaves {
    * @param once whether its only input is the solution that binds nothing
    * @param limit any so many of its solutions will do
    * @param forgets whether the run may forget all terms between two pages
+   * @param live the slots that the rest of the plan reads
    */
-  record ServiceUse(boolean once, long limit, boolean forgets) {}
+  record ServiceUse(boolean once, long limit, boolean forgets, IntPredicate live) {}
 
   Operator service(Algebra.Service service, ServiceUse use);
 }

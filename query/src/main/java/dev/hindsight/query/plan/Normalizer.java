@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Evaluator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -101,9 +102,13 @@ final class Normalizer {
     }
   }
 
-  /** The inputs of a join, each after those that may name its endpoints. */
+  /**
+   * The inputs of a join, each after those that may name its endpoints. Those with a SERVICE come
+   * last, as they were written, so that all that is known can go along as keys.
+   */
   private List<Algebra> bindersFirst(List<Algebra> inputs) {
     List<Algebra> waiting = new ArrayList<>(inputs);
+    waiting.sort(Comparator.comparing(Normalizer::lastRemoteQuery));
     List<Algebra> ordered = new ArrayList<>();
     while (!waiting.isEmpty()) {
       int ready =
@@ -114,6 +119,16 @@ final class Normalizer {
       ordered.add(waiting.remove(ready));
     }
     return ordered;
+  }
+
+  /** Empty if it has no SERVICE. */
+  private static String lastRemoteQuery(Algebra algebra) {
+    return algebra instanceof Algebra.Service service
+        ? service.query()
+        : algebra.operands().stream()
+            .map(Normalizer::lastRemoteQuery)
+            .max(Comparator.naturalOrder())
+            .orElse("");
   }
 
   private boolean isReady(List<Algebra> waiting, int at) {

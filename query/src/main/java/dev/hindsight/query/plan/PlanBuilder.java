@@ -348,11 +348,14 @@ public final class PlanBuilder {
     if (bound.unit() || bound.possible().meets(own)) {
       return new Plan.External(
           leaves.service(
-              service, new Leaves.ServiceUse(bound.unit(), Long.MAX_VALUE, demand.forgets())));
+              service,
+              new Leaves.ServiceUse(
+                  bound.unit(), Long.MAX_VALUE, demand.forgets(), demand.live()::has)));
     }
     Plan call =
         new Plan.External(
-            leaves.service(service, new Leaves.ServiceUse(true, Long.MAX_VALUE, false)));
+            leaves.service(
+                service, new Leaves.ServiceUse(true, Long.MAX_VALUE, false, demand.live()::has)));
     return once(call, Slots.of(service.endpoint()), own.and(demand.live()), false);
   }
 
@@ -372,7 +375,9 @@ public final class PlanBuilder {
               instanceof Operation.Service(var service)) {
         // Nothing lies between the SERVICE and the LIMIT, so the endpoint can apply it.
         return new Plan.External(
-            leaves.service(service, new Leaves.ServiceUse(true, needed, demand.forgets())));
+            leaves.service(
+                service,
+                new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
       }
       return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
     }

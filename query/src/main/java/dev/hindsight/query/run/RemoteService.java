@@ -3,28 +3,40 @@ package dev.hindsight.query.run;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.Endpoints;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The body of one SERVICE at one endpoint, and the queries that are made of it.
  *
- * <p>Public endpoints stop at some round number of rows, and many do not say so. After an answer of
- * such a size, the endpoint is asked how many solutions there are.
+ * <p>Public endpoints stop at some number of rows, and many do not say so. After each answer, the
+ * endpoint is asked how many solutions there are.
  */
 final class RemoteService {
   /** Stands in a key for a blank node, which likewise equals no term of the endpoint's. */
   static final Term STRANGER = Term.iri("urn:uuid:" + UUID.randomUUID());
 
-  private static final int LEAST_CAP = 100;
+  private static final String SELECT = "SELECT * WHERE ";
   private static final String COUNT = "hindsight_count";
+  private static final String KEY = "hindsight_key";
+
+  /** A body has spaces between its tokens, and one form of string. */
+  private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
+  private static final Pattern RANDOM = Pattern.compile("(?i) RAND ");
+  private static final Pattern CHOOSES =
+      Pattern.compile("(?i) (RAND|UUID|STRUUID|NOW \\(\\) AS|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) ");
 
   /** How the reading of an answer ended. */
   enum End {
@@ -33,64 +45,140 @@ final class RemoteService {
     UNWANTED
   }
 
+  /** Values for some of the body's variables. With no variables, it asks for the whole answer. */
+  record Keys(List<String> variables, List<List<Term>> rows) {
+    static final Keys NONE = new Keys(List.of(), List.of());
+
+    /** Whether an endpoint might take one for another term, as 007 for 7. */
+    private boolean mayBeRespelled() {
+      return rows.stream()
+          .flatMap(List::stream)
+          .anyMatch(term -> term.kind() != TermKind.IRI || term.text().contains("/."));
+    }
+
+    /** Whether a solution has the very terms of the key that caused it. */
+    private boolean owns(Map<String, Term> solution) {
+      Term number = solution.get(KEY);
+      if (number == null || variables.isEmpty()) {
+        return true;
+      }
+      List<Term> key =
+          number.text().matches("\\d{1,9}") && Integer.parseInt(number.text()) < rows.size()
+              ? rows.get(Integer.parseInt(number.text()))
+              : List.of();
+      return IntStream.range(0, key.size())
+          .allMatch(
+              at -> key.get(at).equals(solution.getOrDefault(variables.get(at), key.get(at))));
+    }
+  }
+
   private final QueryRun run;
   private final String address;
   private final List<String> names;
+  private final String prologue;
   private final String body;
 
   RemoteService(QueryRun run, String address, String query, List<String> names) {
     this.run = run;
     this.address = address;
     this.names = names;
-    body = query.substring(query.indexOf('{'));
+    prologue = query.substring(query.indexOf('\n') + 1, query.indexOf(SELECT));
+    body = query.substring(query.indexOf(SELECT) + SELECT.length());
   }
 
-  /** The body alone. */
-  String pattern() {
-    return body;
+  /** Whether the endpoint, asked twice, might give other solutions though its data is the same. */
+  boolean chooses() {
+    return hasWord(CHOOSES);
   }
 
-  /** The body, for the given values of some of its variables. */
-  String pattern(List<String> variables, List<List<Term>> keys) {
+  private boolean hasWord(Pattern words) {
+    return words.matcher(STRING.matcher(body).replaceAll("")).find();
+  }
+
+  /** Passes on the solutions for some keys, with a column for each of the body's variables. */
+  End read(Keys keys, long limit, Deadline deadline, Sink sink) {
+    String pattern = pattern(keys);
+    long rows =
+        ask(
+            SELECT + pattern + (limit == Long.MAX_VALUE ? "" : " LIMIT " + limit),
+            deadline,
+            page -> {
+              List<Map<String, Term>> own = page.stream().filter(keys::owns).toList();
+              return own.isEmpty() || sink.accept(batchOf(own));
+            });
+    if (rows < 0) {
+      return End.UNWANTED;
+    }
+    return rows > 0 && rows < limit && isCut(pattern, rows, deadline) ? End.CUT_SHORT : End.WHOLE;
+  }
+
+  private String pattern(Keys keys) {
+    if (keys.variables.isEmpty()) {
+      return body;
+    }
+    boolean numbered = keys.mayBeRespelled();
     StringBuilder text = new StringBuilder("{ VALUES (");
-    variables.forEach(name -> text.append(" ?").append(name));
-    text.append(" ) {\n");
-    for (List<Term> key : keys) {
-      text.append(key.stream().map(Term::toString).collect(Collectors.joining(" ", "(", ")\n")));
+    keys.variables.forEach(name -> text.append(" ?").append(name));
+    text.append(numbered ? " ?" + KEY : "").append(" ) {\n");
+    for (int row = 0; row < keys.rows.size(); row++) {
+      text.append('(');
+      text.append(String.join(" ", keys.rows.get(row).stream().map(Term::toString).toList()));
+      text.append(numbered ? " " + row : "").append(")\n");
     }
     return text.append("} ").append(body).append(" }").toString();
   }
 
-  /** Passes on a pattern's solutions, with a column for each of the body's variables. */
-  End read(String pattern, long limit, Sink sink) {
+  /**
+   * A higher count may only mean that the data has changed since. Then the endpoint gives more rows
+   * when it is asked again, or the count falls back.
+   */
+  private boolean isCut(String pattern, long rows, Deadline deadline) {
+    // A random sample has another size each time, so only a likely limit is suspect.
+    if (hasWord(RANDOM) && (rows < 100 || (rows % 50 != 0 && Long.bitCount(rows) > 1))) {
+      return false;
+    }
+    return hasMore(pattern, rows, deadline)
+        && ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) <= rows
+        && hasMore(pattern, rows, deadline);
+  }
+
+  boolean hasMoreThan(long rows, Deadline deadline) {
+    return hasMore(body, rows, deadline);
+  }
+
+  private boolean hasMore(String pattern, long rows, Deadline deadline) {
+    try {
+      return ask(
+              "SELECT (COUNT(*) AS ?%s) WHERE { %s%s LIMIT %s }"
+                  .formatted(COUNT, SELECT, pattern, rows + 1),
+              deadline,
+              page ->
+                  page.stream()
+                      .flatMap(solution -> Stream.ofNullable(solution.get(COUNT)))
+                      .noneMatch(number -> number.text().equals(Long.toString(rows + 1))))
+          < 0;
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.SERVICE_FAILED) {
+        throw failure;
+      }
+      // An endpoint of SPARQL 1.0 cannot count.
+      return ask(SELECT + pattern + " LIMIT 1 OFFSET " + rows, deadline, _ -> false) < 0;
+    }
+  }
+
+  /** Returns how many solutions there were, or -1 if the reader stopped at a page. */
+  private long ask(String query, Deadline deadline, Predicate<List<Map<String, Term>>> reader) {
     long rows = 0;
     try (Endpoints.Solutions answer =
-        select("SELECT * WHERE " + pattern + (limit == Long.MAX_VALUE ? "" : " LIMIT " + limit))) {
+        run.federation().endpoints().select(address, prologue + query, deadline)) {
       for (var page = answer.next(); !page.isEmpty(); page = answer.next()) {
         rows += page.size();
-        if (!sink.accept(batchOf(page))) {
-          return End.UNWANTED;
+        if (!reader.test(page)) {
+          return -1;
         }
       }
     }
-    boolean round = rows >= LEAST_CAP && (rows % LEAST_CAP == 0 || Long.bitCount(rows) == 1);
-    return round && rows < limit && hasMore(pattern, rows) ? End.CUT_SHORT : End.WHOLE;
-  }
-
-  private boolean hasMore(String pattern, long rows) {
-
-    try (Endpoints.Solutions answer =
-        select(
-            "SELECT (COUNT(*) AS ?%s) WHERE { SELECT * WHERE %s LIMIT %s }"
-                .formatted(COUNT, pattern, rows + 1))) {
-      return answer.next().stream()
-          .flatMap(solution -> Stream.ofNullable(solution.get(COUNT)))
-          .anyMatch(number -> number.text().equals(Long.toString(rows + 1)));
-    }
-  }
-
-  private Endpoints.Solutions select(String query) {
-    return run.federation().endpoints().select(address, query, run.query().deadline());
+    return rows;
   }
 
   private Batch batchOf(List<Map<String, Term>> solutions) {
@@ -107,10 +195,12 @@ final class RemoteService {
   }
 
   HindsightException cutShort() {
-    return new HindsightException(
+    return failed(
         ErrorCode.SERVICE_FAILED,
-        "<"
-            + address
-            + "> failed: it cut its answer short at its own limit; ask it for fewer rows");
+        "it cut its answer short at its own limit; ask it for fewer rows");
+  }
+
+  HindsightException failed(ErrorCode code, String why) {
+    return new HindsightException(code, "<" + address + "> failed: " + why);
   }
 }

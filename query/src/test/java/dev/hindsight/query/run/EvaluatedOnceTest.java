@@ -162,6 +162,25 @@ class EvaluatedOnceTest {
     }
   }
 
+  @Test
+  void anEndpointsBlankNodeStaysOneWhenARunForgetsItsTerms(@TempDir Path folder) {
+    AtomicInteger calls = new AtomicInteger();
+    Endpoints endpoint =
+        (_, _, _) -> answer(Map.of("b", Term.blank("b" + calls.incrementAndGet())));
+    try (TestFederation large = new TestFederation(folder, 1)) {
+      large.insert(0, numbers(2000));
+      var limits = new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE, 0);
+      var rows =
+          large.select(
+              new QueryEngine(large, endpoint, limits),
+              PREFIX + "SELECT ?b { ?s :n ?o SERVICE <urn:e> { ?b :y 1 OPTIONAL { ?b :z ?s } } }",
+              new ArrayList<>());
+
+      assertEquals(2000, rows.size());
+      assertEquals(1, rows.stream().distinct().count());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

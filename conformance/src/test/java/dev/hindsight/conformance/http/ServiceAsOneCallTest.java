@@ -1,0 +1,276 @@
+package dev.hindsight.conformance.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.jena.query.Query;
+import org.apache.jena.query.QueryExecution;
+import org.apache.jena.query.QueryFactory;
+import org.apache.jena.query.ResultSetFormatter;
+import org.apache.jena.rdf.model.Model;
+import org.apache.jena.riot.Lang;
+import org.apache.jena.riot.RDFParser;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However many requests a SERVICE takes, it gives what one call with its own pattern would. */
+class ServiceAsOneCallTest extends OnSmallCluster {
+  private static final String PREFIXES =
+      """
+      PREFIX : <urn:> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
+      PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#>
+      """;
+  private static final String JSON =
+      "{'head':{'vars':['o']},'results':{'bindings':[{'o':{'type':'literal','value':'é'}}]}}"
+          .replace('\'', '"');
+  private static final String XML =
+      "<sparql xmlns='http://www.w3.org/2005/sparql-results#'><head><variable name='o'/></head><results>"
+          + "<result><binding name='o'><literal>é</literal></binding></result></results></sparql>";
+
+  private MockServer endpoint;
+  private Client allowing;
+  private volatile Model remote;
+  private volatile int cap;
+  private volatile String type;
+
+  /** Null stands for the status 503. */
+  private volatile Function<String, byte @Nullable []> answers;
+
+  @BeforeAll
+  void startEndpoint() throws IOException {
+    endpoint = MockServer.start(this::answer);
+    allowing = cluster.gateway(null, List.of(), List.of(endpoint.address()));
+  }
+
+  @AfterAll
+  void stopEndpoint() {
+    endpoint.close();
+  }
+
+  @BeforeEach
+  void mendEndpoint() {
+    cap = Integer.MAX_VALUE;
+    type = "application/sparql-results+json";
+    answers = this::evaluate;
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      byte[] body = answers.apply(URLDecoder.decode(form.substring("query=".length()), UTF_8));
+      exchange.getResponseHeaders().set("Content-Type", type);
+      exchange.sendResponseHeaders(body == null ? 503 : 200, 0);
+      exchange.getResponseBody().write(body == null ? new byte[0] : body);
+    }
+  }
+
+  private byte[] evaluate(String text) {
+    Query query = QueryFactory.create(text, "http://elsewhere/");
+    query.setLimit(query.hasLimit() ? Math.min(cap, query.getLimit()) : cap);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try (QueryExecution run = QueryExecution.model(remote).query(query).build()) {
+      ResultSetFormatter.outputAsJSON(out, run.execSelect());
+    }
+    return out.toByteArray();
+  }
+
+  private void hold(String turtle) {
+    remote = RDFParser.fromString(PREFIXES + turtle, Lang.TURTLE).toModel();
+  }
+
+  private static String each(int count, String form) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> form.replace("#", "" + i))
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String keys(int count) {
+    return "VALUES ?s { " + each(count, ":s#") + " }";
+  }
+
+  private String withAddress(String query) {
+    return PREFIXES + query.replace("<E>", "<" + endpoint.address() + ">");
+  }
+
+  private List<String> rows(String query) {
+    return allowing.rows(withAddress(query));
+  }
+
+  private String problem(String query) {
+    return allowing.query(withAddress(query)).problem();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?s :list ?x . ?x rdf:first ?first ; rdf:rest rdf:nil",
+        "?s :list ?cell . ?cell rdf:first ?x ; rdf:rest ( ) FILTER(isIRI(?cell))",
+        "?x :dose '1.'^^xsd:decimal",
+        "?s ^(^:list) ?x",
+        "SELECT (GROUP_CONCAT(?o; SEPARATOR=\"'\") AS ?x) { VALUES ?o { 1 1 } }",
+        "BIND(STRLEN('''a\\\\u0041\n\"}\\t😀'''@en) AS ?x) # }\n FILTER(-2<-1)",
+        "[ :list/rdf:first? $x ] FILTER(isLiteral(?x)) FILTER NOT EXISTS { [ ] :none ?x }",
+        "BIND(IRI('drug/42') AS ?x) FILTER(?x = <drug/42>)"
+      })
+  void theEndpointIsAskedWhatWasWritten(String body) {
+    String data = ":a :list :c ; :dose '1.'^^xsd:decimal . :c rdf:first 'one' ; rdf:rest rdf:nil .";
+    hold(data);
+    client.update(PREFIXES + "INSERT DATA { " + data + " }").ok();
+    String start = "BASE <http://lab.example/> SELECT ?x { ";
+    List<String> expected = rows(start + "{ " + body + " } }");
+    assertFalse(expected.isEmpty());
+    assertEquals(expected, rows(start + "SERVICE <E> { " + body + " } }"));
+  }
+
+  @Test
+  void eachServiceOfAnUpdateHasItsOwnBodyAndPrefixes() {
+    hold(":a :p 1 ; :q 2 ; <urn:x:p> 3 .");
+    String first = "{ SERVICE <E> { :a :p ?x } SERVICE <E> { :a :q ?y } }";
+    allowing
+        .update(
+            withAddress(
+                "INSERT { :r :sum ?x, ?y } WHERE "
+                    + first
+                    + "; PREFIX : <urn:x:> INSERT { <urn:r> <urn:sum> ?z } WHERE { SERVICE <E> { ?s :p ?z } }"))
+        .ok();
+    assertEquals(List.of("6"), rows("SELECT (SUM(?n) AS ?all) { :r :sum ?n }"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, Integer.MAX_VALUE})
+  void aBlankNodeStaysOneNode(int endpointCap) {
+    hold(each(1234, ":s# :owner _:one ."));
+    cap = endpointCap;
+    client.update(PREFIXES + "INSERT DATA { " + each(450, ":s# a :Wanted .") + " }").ok();
+    assertEquals(
+        List.of("450"),
+        rows("SELECT (COUNT(*) AS ?n) { ?s a :Wanted SERVICE <E> { ?s :owner ?o } } GROUP BY ?o"));
+  }
+
+  @Test
+  void blankNodesThatNoOneAnswerHoldsAreRefusedIfTheyAreRead() {
+    hold(each(1234, ":s# :owner _:one ."));
+    cap = 300;
+    String where = " {" + keys(450) + " SERVICE <E> { ?s :owner ?o } }";
+    assertEquals(450, rows("SELECT ?s" + where).size());
+    assertTrue(problem("SELECT (COUNT(DISTINCT ?o) AS ?n)" + where).endsWith("LIMIT_EXCEEDED"));
+  }
+
+  @Test
+  void whatTheEndpointChoosesIsChosenOnce() {
+    hold(each(450, ":s# :p 1 ."));
+    assertEquals(
+        List.of("1"),
+        rows(
+            "SELECT (COUNT(DISTINCT ?u) AS ?n) {"
+                + keys(450)
+                + " SERVICE <E> { { SELECT (UUID() AS ?u) {} } ?s :p ?o } }"));
+  }
+
+  @Test
+  void keysThatTheEndpointTakesForOneRepeatNoRow() {
+    hold(":bond :number 7 .");
+    answers = query -> evaluate(query.replace("\"007\"", "\"7\""));
+    assertEquals(
+        List.of("urn:a,urn:bond"),
+        rows(
+            "SELECT ?x ?who { VALUES (?x ?n) { (:a 7) (:b 007) } SERVICE <E> { ?who :number ?n } }"));
+  }
+
+  @Test
+  void underSilentAnEndpointThatFailsMidwayHasFailedOrNot() {
+    hold(each(225, ":s#0 :name 'n' ."));
+    cap = 100;
+    String query =
+        "SELECT (COUNT(*) AS ?n) (COUNT(?name) AS ?named) {"
+            + keys(900)
+            + " SERVICE SILENT <E> { ?s :name ?name } }";
+    for (int served = 0; served < 16; served++) {
+      AtomicInteger left = new AtomicInteger(served);
+      answers = text -> left.getAndDecrement() > 0 ? evaluate(text) : null;
+      String counts = rows(query).getFirst();
+      assertTrue(Set.of("900,0", "89,89").contains(counts), counts + " after " + served);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 37, 250})
+  void anyLimitOfTheEndpointIsFound(int endpointCap) {
+    hold(each(260, ":s# :p 1 ."));
+    cap = endpointCap;
+    assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+    assertEquals(40, rows("SELECT * {" + keys(40) + " SERVICE <E> { ?s :p ?o } }").size());
+    answers = query -> query.contains("COUNT") ? null : evaluate(query);
+    assertEquals("502 SERVICE_FAILED", problem("SELECT * { SERVICE <E> { ?s :p ?o } }"));
+    assertEquals(1, rows("SELECT * { SERVICE <E> { :s1 :p ?o } }").size());
+  }
+
+  @Test
+  void keysGoAlongWhateverTheBodyIsCalled() {
+    hold(each(260, ":s# :p # ."));
+    cap = 100;
+    for (int i = 0; i < 12; i++) {
+      String wide = " SERVICE <E> { ?s :p ?o" + i + " } ";
+      assertEquals(3, rows("SELECT * {" + wide + keys(3) + "}").size());
+      assertEquals(1, rows("SELECT * { SERVICE <E> { ?s :p " + i + " }" + wide + "}").size());
+    }
+  }
+
+  @Test
+  void anEndpointThatIsBeingWrittenHasCutNothing() {
+    AtomicInteger size = new AtomicInteger(100);
+    answers =
+        query -> {
+          hold(each(size.getAndIncrement(), ":s# :p 1 ."));
+          return evaluate(query);
+        };
+    assertEquals(100, rows("SELECT * { SERVICE <E> { ?s :p ?o } }").size());
+  }
+
+  @Test
+  void aMalformedAnswerFails() {
+    String query = "SELECT ?o { SERVICE <E> { ?s ?p ?o } }";
+    List<UnaryOperator<String>> faults =
+        List.of(
+            text -> text + "\nQuery timed out",
+            text -> text.substring(0, text.length() - 1),
+            text -> text.replace("é", text.equals(XML) ? "&#xd800;" : "\\ud800"),
+            text -> text.replace("</sparql>", "").replace("]}}", "]}"),
+            text ->
+                text.replace("</results>", "<error/></results>").replace("]}}", "]},\"error\":1}"));
+    for (String good : List.of(JSON, XML)) {
+      String plain = "application/sparql-results+" + (good.equals(XML) ? "xml" : "json");
+      type = plain;
+      answers = _ -> good.getBytes(UTF_8);
+      assertEquals(List.of("é"), rows(query));
+      for (UnaryOperator<String> fault : faults) {
+        answers = _ -> fault.apply(good).getBytes(UTF_8);
+        assertEquals("502 SERVICE_FAILED", problem(query), fault.apply(good));
+      }
+      answers = _ -> good.getBytes(ISO_8859_1);
+      assertEquals("502 SERVICE_FAILED", problem(query));
+      answers = _ -> good.getBytes(UTF_8);
+      type = plain + "; charset=ISO-8859-1";
+      assertEquals("502 SERVICE_FAILED", problem(query));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.hindsight.gateway.outbound;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.rdf.BlankLabels;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the solutions of a SELECT as they arrive, and fails on whatever its format does not allow.
+ * Jena's readers pass over bad bytes, an error among the solutions, and all that follows them.
+ */
+abstract class ResultReader {
+  private final String blankPrefix = BlankLabels.freshPrefix();
+
+  /** Null at the end, once the rest of the input has been found in order. */
+  abstract @Nullable Map<String, Term> next() throws IOException;
+
+  /** A blank node's label means one node within one answer. */
+  final Term term(
+      @Nullable String type,
+      @Nullable String value,
+      @Nullable String language,
+      @Nullable String datatype)
+      throws IOException {
+    require(value != null, "a term has no value");
+    String text = whole(String.valueOf(value));
+    return switch (String.valueOf(type)) {
+      case "uri" -> Term.iri(text);
+      case "bnode" -> BlankLabels.labelled(blankPrefix, text);
+      case "literal", "typed-literal" ->
+          language != null && !language.isEmpty()
+              ? Term.language(text, whole(language))
+              : datatype != null ? Term.typed(text, whole(datatype)) : Term.string(text);
+      default -> throw new IOException("a term has the type " + type);
+    };
+  }
+
+  static void require(boolean condition, String problem) throws IOException {
+    if (!condition) {
+      throw new IOException(problem);
+    }
+  }
+
+  private static String whole(String text) throws IOException {
+    require(
+        text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE),
+        "an escape names no Unicode character");
+    return text;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.hindsight.query.run;
+
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Batch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Keys that a SERVICE can send together.
+ *
+ * @param rowsOfKeys for each key, the rows of the input that have it
+ */
+record ServiceRequest(RemoteService.Keys keys, List<int[]> rowsOfKeys) {
+  /** Which variables a row binds, and which to blank nodes. */
+  private record Form(List<String> variables, BitSet blanks) {}
+
+  /** One for the rows of each form. */
+  static List<ServiceRequest> of(QueryRun run, Batch input, List<String> names, int[] slots) {
+    Map<Form, Map<List<Term>, IntStream.Builder>> rows = new LinkedHashMap<>();
+    for (int row = 0; row < input.size(); row++) {
+      Form form = new Form(new ArrayList<>(), new BitSet());
+      List<Term> key = new ArrayList<>();
+      for (int column = 0; column < slots.length; column++) {
+        int id = input.value(slots[column], row);
+        Term term = id == Terms.UNBOUND ? null : run.terms().term(id);
+        if (term != null && (term.kind() == TermKind.BLANK || canBeWritten(term))) {
+          form.variables.add(names.get(column));
+          form.blanks.set(column, term.kind() == TermKind.BLANK);
+          key.add(form.blanks.get(column) ? RemoteService.STRANGER : term);
+        }
+      }
+      rows.computeIfAbsent(form, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(key, _ -> IntStream.builder())
+          .add(row);
+      run.checkpoint();
+    }
+    List<ServiceRequest> requests = new ArrayList<>();
+    rows.forEach(
+        (form, byKey) ->
+            requests.add(
+                new ServiceRequest(
+                    new RemoteService.Keys(form.variables, List.copyOf(byKey.keySet())),
+                    byKey.values().stream().map(each -> each.build().toArray()).toList())));
+    return requests;
+  }
+
+  /** Any other term is left to the join here. */
+  private static boolean canBeWritten(Term term) {
+    String iri = term.kind() == TermKind.IRI ? term.text() : term.datatype();
+    return iri != null
+        && iri.indexOf(':') > 0
+        && iri.chars().noneMatch(unit -> unit <= ' ' || "<>\"{}|^`\\".indexOf(unit) >= 0)
+        // SPARQL undoes these escapes before it reads a string.
+        && !term.text().contains("\\u")
+        && !term.text().contains("\\U");
+  }
+
+  int size() {
+    return rowsOfKeys.size();
+  }
+
+  ServiceRequest part(int from, int to) {
+    return new ServiceRequest(
+        new RemoteService.Keys(keys.variables(), keys.rows().subList(from, to)),
+        rowsOfKeys.subList(from, to));
+  }
+
+  int[] rows() {
+    return rowsOfKeys.stream().flatMapToInt(IntStream::of).toArray();
+  }
+}
