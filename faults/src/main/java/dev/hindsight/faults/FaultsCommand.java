@@ -202,6 +202,9 @@ public final class FaultsCommand implements Callable<Integer> {
         possible.put(kind.label(), kind);
       }
     }
+    if (faults == null) {
+      possible.values().removeIf(Fault::mustBeNamed);
+    }
     List<Fault> kinds = new ArrayList<>();
     for (String name : faults == null ? possible.keySet() : faults) {
       require(

@@ -1,6 +1,8 @@
 package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +15,7 @@ import java.util.Map;
  * @param lastCommit the shard's newest commit; the links stop short of it if there are many
  * @param floor see {@link #isOrphan}
  * @param confirmed a commit that a majority of the shard is known to have synced, or 0
+ * @param gaps the last few, or none from a relay
  * @param carried what the records carry of the first of these commits that no replica may hold
  */
 public record ShardCommits(
@@ -22,7 +25,26 @@ public record ShardCommits(
     long layoutEpoch,
     long floor,
     long confirmed,
+    List<Gap> gaps,
     Map<WriteId, byte[]> carried) {
+  /**
+   * Versions that an operator's command skipped. A commit among them was dropped, though a replica
+   * that was absent may have applied it.
+   */
+  public record Gap(long after, long through) {
+    public boolean holds(long version) {
+      return version > after && version <= through;
+    }
+
+    public void encode(Encoder out) {
+      out.number(after).number(through);
+    }
+
+    public static Gap decode(Decoder in) {
+      return new Gap(in.number(), in.number());
+    }
+  }
+
   /** One commit of a shard, and the one before it. */
   public record Link(long version, long previous, WriteId id) {}
 

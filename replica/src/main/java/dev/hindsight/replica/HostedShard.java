@@ -3,10 +3,12 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +169,9 @@ final class HostedShard {
       inUse.lock();
       try {
         cause = live();
+        if (cause.code() == ErrorCode.UNSUPPORTED) {
+          setAsideIfDropped();
+        }
       } catch (IOException | RuntimeException | Error failure) {
         cause = HindsightException.of(failure);
       } finally {
@@ -181,6 +186,21 @@ final class HostedShard {
           lasted ? 0 : Math.clamp(2 * backOffMillis, FIRST_BACK_OFF_MILLIS, LAST_BACK_OFF_MILLIS);
     }
     stopped.complete(true);
+  }
+
+  /**
+   * A folder that missed a rebuild may end in a commit which that dropped. Peers fill a new one.
+   */
+  private void setAsideIfDropped() throws IOException {
+    long applied = appliedWhenClosed;
+    if (Fiber.await(world.ledger().commits(shard, applied, Long.MAX_VALUE, 0)).gaps().stream()
+        .anyMatch(gap -> gap.holds(applied))) {
+      Path aside = folder.resolveSibling("dropped-%d-at-%d".formatted(shard, applied));
+      LOG.warn("shard {} has a commit that a rebuild dropped; its folder is now {}", shard, aside);
+      Folders.delete(aside);
+      Files.move(folder, aside);
+      appliedWhenClosed = -1;
+    }
   }
 
   /** Runs one incarnation, and returns what ended it. */

@@ -88,6 +88,13 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
   public CompletableFuture<ShardView> open(int shard, long version, long lastCommit) {
     try {
       HostedShard.Life life = lifeOf(shard);
+      long applied = life.disk().applied();
+      if (applied > lastCommit && applied <= version) {
+        throw new HindsightException(
+            ErrorCode.NOT_READY,
+            "shard %d on %s has commit %d, which is not in the ledger's history"
+                .formatted(shard, self, applied));
+      }
       if (life.replica().hasApplied(lastCommit)) {
         return CompletableFuture.completedFuture(view(life, version));
       }

@@ -47,6 +47,7 @@ final class ShardCatchUp {
   private final Runnable onProgress;
   private final int shardId;
   private final Set<String> pulling = new HashSet<>();
+  private final Set<ShardCommits.Gap> gaps = new HashSet<>();
   private Layout layout;
   private List<String> peers = List.of();
   private int peerTurn;
@@ -248,6 +249,7 @@ final class ShardCatchUp {
         world.ledger().commits(shardId, after, Long.MAX_VALUE, waitMillis),
         state -> {
           askingLedger &= !urgent;
+          gaps.addAll(state.gaps());
           ledgerSeemsBehind = state.lastCommit() < after;
           boolean news = !state.links().isEmpty() || state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
@@ -290,8 +292,13 @@ final class ShardCatchUp {
 
   private void pulled(String peer, long after, Pulled answer) {
     pulling.remove(peer);
+    if (isDropped(answer.applied())) {
+      return;
+    }
     backlog.heardOf(answer.applied());
-    answer.commits().forEach(commit -> backlog.learn(commit.link(), commit.batch()));
+    answer.commits().stream()
+        .filter(commit -> !isDropped(commit.link().version()))
+        .forEach(commit -> backlog.learn(commit.link(), commit.batch()));
     if (backlog.applied() == after) {
       answer.staged().forEach(staged -> backlog.hold(staged.id(), staged.batch()));
     }
@@ -306,6 +313,11 @@ final class ShardCatchUp {
       forgottenAfter = after;
     }
     advance(helped);
+  }
+
+  /** Whether only a peer that missed a rebuild has such a commit. */
+  private boolean isDropped(long commit) {
+    return gaps.stream().anyMatch(gap -> gap.holds(commit));
   }
 
   /** Starts a shard that was split off: from its parent, here if possible, or from a peer. */

@@ -45,6 +45,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -252,6 +253,56 @@ class LedgerRebuildTest {
         }
       }
     }
+  }
+
+  @Test
+  void aReplicaThatMissedARebuildGivesUpTheCommitThatItDropped() {
+    List<String> voters = List.of("x", "y", "z");
+    try (networks) {
+      Layout layout;
+      try (LedgerServer _ = ledger("lost");
+          ReplicaServer a = replica("a");
+          ReplicaServer x = replica("x");
+          ReplicaServer y = replica("y", true);
+          ReplicaServer z = replica("z", true);
+          Writer writer =
+              writer(
+                  LocalNetworks.filtered(
+                      gateway, (node, _, request) -> node.equals("x") || !isNews(request)))) {
+        await(a::ready);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        ledger.amend(new LayoutChange.AddStore("right", List.of(voters))).join();
+        await(() -> Stream.of(x, y, z).allMatch(each -> !each.status().isEmpty() && each.ready()));
+        layout = ledger.snapshot().join().layout();
+        writer.write(insert(quads(LocalCluster.RIGHT, 0, 3)));
+        await(() -> x.status().getFirst().appliedVersion() > 0);
+      }
+      try (LedgerServer _ = ledger("empty");
+          ReplicaServer _ = replica("a");
+          ReplicaServer _ = replica("y");
+          ReplicaServer _ = replica("z")) {
+        await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
+        assertEquals(
+            1,
+            LedgerRebuild.run(
+                gateway,
+                MEMBERS,
+                layout,
+                new LedgerRebuild.Absent(Set.of("x"), Set.of()),
+                List.of()));
+        try (ReplicaServer x = replica("x")) {
+          await(() -> !x.status().isEmpty() && x.ready());
+          assertEquals(0, count(x, 1, RemoteLedger.connect(gateway, MEMBERS).snapshot().join()));
+        }
+      }
+    }
+  }
+
+  private static boolean isNews(byte[] request) {
+    Decoder in = new Decoder(request);
+    in.natural();
+    ReplicaRequest sent = ReplicaRequest.decode(in);
+    return sent instanceof ReplicaRequest.Notice || sent instanceof ReplicaRequest.Confirm;
   }
 
   private static long count(ReplicaServer replica, int shard, Catalog catalog) {

@@ -16,10 +16,13 @@ import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.replica.LedgerRebuild;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Parameters;
 
 /** The commands for a ledger that will not start. */
 final class LedgerCommands {
+  private static final String TOKEN_FILE = "rebuild.token";
   private static final long GATEWAY_MILLIS = 10_000;
 
   private LedgerCommands() {}
@@ -146,7 +150,8 @@ final class LedgerCommands {
       description = {
         "Rebuild a ledger that has lost data or was rolled back, from what the replicas have applied.",
         "First start every node, lost members on empty folders.",
-        "Revocations may have been lost, so this ends every token, and prints a new one."
+        "Revocations may have been lost, so this ends every token, and prints a new one.",
+        "Until then, that is in " + TOKEN_FILE + " in the cluster's folder."
       })
   static final class Rebuild extends ChangeCommand {
     @Option(
@@ -168,10 +173,13 @@ final class LedgerCommands {
       ClusterConfig config = changer.cluster().config();
       without.forEach(config::node);
       AdminClient operator = changer.operator();
-      String token = GatewaySettings.newToken();
+      // If this command dies once the ledger is rebuilt, nobody else has the one token that works.
+      Path kept = changer.cluster().folder().resolve(TOKEN_FILE);
+      String token = Files.exists(kept) ? TextFiles.read(kept).strip() : GatewaySettings.newToken();
       List<Change.Setting> settings = new ArrayList<>();
       settings.add(config.settings().policy().asSetting());
       if (config.tls()) {
+        TextFiles.writePrivate(kept, token + "\n");
         settings.addAll(Tokens.startingOver(rootHashes(changer), token));
       }
       awaitMembers(changer);
@@ -190,6 +198,7 @@ final class LedgerCommands {
       if (config.tls()) {
         System.out.println("Every token has ended, the root token too. This one has admin on '*':");
         System.out.println(token);
+        Files.delete(kept);
       } else {
         System.out.println("Every token has ended.");
       }

@@ -55,7 +55,7 @@ public record Episode(
   }
 
   public boolean rebuildsLedger() {
-    return faults.contains("cluster ledger-rebuild");
+    return faults.stream().anyMatch(fault -> fault.startsWith("cluster ledger-rebuild"));
   }
 
   public String describe() {

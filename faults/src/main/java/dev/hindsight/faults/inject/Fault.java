@@ -58,7 +58,16 @@ public enum Fault {
   LOST_LEDGER,
   CRASH_AND_LOST_LEDGER,
   LOST_LEDGER_AND_GATEWAYS,
-  ROLLED_BACK_LEDGER;
+  ROLLED_BACK_LEDGER,
+  OLD_LEDGER_UNDER_GATEWAYS,
+  TWO_REBUILDS,
+  OVERRIDE,
+  WAIVE;
+
+  /** These run only if they are named, so that a seed keeps the faults that it has always drawn. */
+  public boolean mustBeNamed() {
+    return compareTo(ROLLED_BACK_LEDGER) > 0;
+  }
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

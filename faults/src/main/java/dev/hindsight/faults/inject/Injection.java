@@ -73,6 +73,10 @@ final class Injection {
       case CRASH_AND_LOST_LEDGER -> ledger().loseInACrash();
       case LOST_LEDGER_AND_GATEWAYS -> ledger().loseWithGateways();
       case ROLLED_BACK_LEDGER -> ledger().rollBack();
+      case OLD_LEDGER_UNDER_GATEWAYS -> ledger().rollBackAlone(copies());
+      case TWO_REBUILDS -> ledger().loseTwice();
+      case OVERRIDE -> ledger().override();
+      case WAIVE -> ledger().waive();
       case STORE_DOWN -> {
         String store = any(status.shards()).store();
         kill(fault, status.names(n -> n.shards().stream().anyMatch(s -> s.store().equals(store))));

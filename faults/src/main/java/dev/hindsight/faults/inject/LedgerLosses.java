@@ -9,10 +9,11 @@ import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
- * Faults in which most of the ledger loses data while the replicas keep theirs. Each ends in a
- * rebuild.
+ * Faults in which most of the ledger loses data while the replicas keep theirs. Each ends in an
+ * operator's command.
  */
 record LedgerLosses(Operator operator, Workload workload, Status status, SplittableRandom random) {
   private static final int FAR_MILLIS = 20;
@@ -61,16 +62,10 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
   /** The members and gateways start first, and are asked what an old ledger can answer alone. */
   void rollBack() throws IOException, InterruptedException {
     List<String> members = status.withRole("ledger");
-    for (String member : members) {
-      cluster().pause(member, true);
-      cluster().backup(member + "-ledger").copyFrom(folderOf(member));
-      cluster().pause(member, false);
-    }
+    save(members);
     workload.crowd(0);
     kill(Fault.ROLLED_BACK_LEDGER, status.names());
-    for (String member : members) {
-      folderOf(member).copyFrom(cluster().backup(member + "-ledger"));
-    }
+    putBack(members);
     cluster().start(ledgerAndGateways());
     Nemesis.await(
         cluster(), ledgerAndGateways()::contains, node -> !node.state().equals("unreachable"));
@@ -79,6 +74,104 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
       Thread.sleep(500);
     }
     rebuild(status.names());
+  }
+
+  /** The gateways run on. What is lost is a split, or only what the clients did meanwhile. */
+  void rollBackAlone(CopyChanges layout) throws IOException, InterruptedException {
+    List<String> members = status.withRole("ledger");
+    save(members);
+    if (random.nextBoolean()) {
+      layout.split();
+    }
+    workload.crowd(0);
+    kill(Fault.OLD_LEDGER_UNDER_GATEWAYS, members);
+    putBack(members);
+    rebuild(members);
+  }
+
+  /**
+   * If a majority can do without it, one member misses both, and returns with the first history.
+   */
+  void loseTwice() throws IOException, InterruptedException {
+    List<String> members = status.withRole("ledger");
+    List<String> absent = spare(members);
+    List<String> present = members.stream().filter(member -> !absent.contains(member)).toList();
+    kill(Fault.TWO_REBUILDS, members);
+    for (int round = 0; round < 2; round++) {
+      cluster().kill(present);
+      wipe(present);
+      start(present, absent);
+
+      run(
+          absent.isEmpty()
+              ? new String[] {"ledger-rebuild"}
+              : new String[] {"ledger-rebuild", "--without", absent.getFirst()});
+    }
+    cluster().start(absent);
+  }
+
+  /** The member that is not waited for may have the longest log. */
+  void override() throws IOException, InterruptedException {
+    List<String> members = status.withRole("ledger");
+    List<String> absent = spare(members);
+    kill(Fault.OVERRIDE, members);
+    start(members.stream().filter(member -> !absent.contains(member)).toList(), absent);
+    // Four of five start by themselves.
+    if (!absent.isEmpty() && members.size() == 3) {
+      run("ledger-override");
+    }
+    Thread.sleep(random.nextInt(5000));
+    cluster().start(absent);
+  }
+
+  /** The stores return once the ledger has gone on without them. */
+  void waive() throws IOException, InterruptedException {
+    List<String> members = status.withRole("ledger");
+    List<String> gone =
+        status.names(node -> node.roles().contains("replica") && !node.roles().contains("ledger"));
+    List<String> waived =
+        status.stores().stream()
+            .filter(
+                store ->
+                    status
+                        .names(
+                            node ->
+                                !gone.contains(node.name())
+                                    && node.shards().stream()
+                                        .anyMatch(shard -> shard.store().equals(store)))
+                        .isEmpty())
+            .toList();
+    kill(Fault.WAIVE, Stream.concat(members.stream(), gone.stream()).toList());
+    start(members, gone);
+    if (!waived.isEmpty()) {
+      run(
+          Stream.concat(Stream.of("ledger-waive"), status.stores().stream())
+              .toArray(String[]::new));
+    }
+    Thread.sleep(random.nextInt(5000));
+    cluster().start(gone);
+  }
+
+  /** One member, if there are three or more and the stores can do without its node. */
+  private List<String> spare(List<String> members) {
+    return Choices.shuffled(members, random).stream()
+        .filter(member -> status.canSpare(List.of(member)))
+        .limit(members.size() < 3 ? 0 : 1)
+        .toList();
+  }
+
+  private void save(List<String> members) throws IOException, InterruptedException {
+    for (String member : members) {
+      cluster().pause(member, true);
+      cluster().backup(member + "-ledger").copyFrom(folderOf(member));
+      cluster().pause(member, false);
+    }
+  }
+
+  private void putBack(List<String> members) throws IOException, InterruptedException {
+    for (String member : members) {
+      folderOf(member).copyFrom(cluster().backup(member + "-ledger"));
+    }
   }
 
   private void kill(Fault fault, List<String> nodes) throws IOException, InterruptedException {
@@ -94,11 +187,21 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
   }
 
   private void rebuild(List<String> stopped) throws IOException, InterruptedException {
+    start(stopped, List.of());
+    run("ledger-rebuild");
+  }
+
+  private void start(List<String> stopped, List<String> absent)
+      throws IOException, InterruptedException {
     cluster().start(stopped);
     // Clients meet the members, once those listen.
-    Nemesis.await(cluster(), _ -> true, node -> !node.state().equals("unreachable"));
+    Nemesis.await(
+        cluster(), node -> !absent.contains(node), node -> !node.state().equals("unreachable"));
     Thread.sleep(random.nextInt(5000));
-    operator.log().accept(operator.run("ledger-rebuild").replace('\n', ' '));
+  }
+
+  private void run(String... command) throws IOException, InterruptedException {
+    operator.log().accept(operator.run(command).replace('\n', ' '));
   }
 
   private List<String> ledgerAndGateways() {

@@ -70,6 +70,7 @@ final class RecentLinks implements CommitListener {
                 catalog.layout().epoch(),
                 0,
                 0,
+                List.of(),
                 Map.of()));
   }
 }

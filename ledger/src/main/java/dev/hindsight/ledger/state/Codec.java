@@ -205,7 +205,8 @@ public final class Codec {
         .number(commits.truncatedThrough())
         .number(commits.layoutEpoch())
         .number(commits.floor())
-        .number(commits.confirmed());
+        .number(commits.confirmed())
+        .list(commits.gaps(), (_, gap) -> gap.encode(out));
   }
 
   public static ShardCommits commits(Decoder in) {
@@ -221,6 +222,7 @@ public final class Codec {
         in.number(),
         in.number(),
         in.number(),
+        in.list(ShardCommits.Gap::decode),
         carried);
   }
 

@@ -177,6 +177,14 @@ public final class LedgerState {
     return !shard.isDropped() && (waived >>> shard.store() & 1) != 0;
   }
 
+  /**
+   * Until a rebuild has weighed it, or the shard has gone on, a commit in it can still be brought
+   * back.
+   */
+  private boolean isFinal(ShardCommits.Gap gap, ShardHistory history) {
+    return history.lastCommit() > gap.through() || Eras.of(catalog).isBygone(gap.through());
+  }
+
   private Refused waiver(Reason reason, Shard shard) {
     return new Refused(reason, Waivers.explain(catalog.layout().store(shard.store())));
   }
@@ -193,6 +201,7 @@ public final class LedgerState {
         catalog.layout().epoch(),
         isWaived(catalog.layout().shard(shard)) ? 0 : settled.floor(),
         history.confirmed(),
+        history.gaps().stream().filter(gap -> isFinal(gap, history)).toList(),
         unstaged.after(shard, afterVersion));
   }
 
@@ -558,6 +567,8 @@ public final class LedgerState {
       if (isWaived(shard)) {
         histories.get(shard.id()).keepOnly(List.of());
         unknown.put(shard.id(), version);
+      } else if (!shard.retired()) {
+        histories.get(shard.id()).skipThrough(version - 1);
       }
     }
     skipTo(version, unknown);
@@ -731,6 +742,7 @@ public final class LedgerState {
     restoreParts.encode(out);
     out.number(facts.last()).string(objector).number(objectedThrough);
     histories.forEach(history -> out.number(history.confirmed()));
+    histories.forEach(history -> out.list(history.gaps(), (_, gap) -> gap.encode(out)));
   }
 
   public static LedgerState decode(Decoder in) {
@@ -758,6 +770,9 @@ public final class LedgerState {
       state.objector = in.string();
       state.objectedThrough = in.number();
       state.histories.forEach(history -> history.confirm(in.number()));
+    }
+    if (in.hasMore()) {
+      state.histories.forEach(history -> history.gaps().addAll(in.list(ShardCommits.Gap::decode)));
     }
     return state;
   }

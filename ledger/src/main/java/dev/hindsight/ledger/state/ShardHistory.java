@@ -5,6 +5,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class ShardHistory {
   static final int KEPT_FOR_STRAGGLERS = 4096;
 
   private static final int REMEMBERED_NONCES = 8;
+  private static final int REMEMBERED_GAPS = 8;
 
   /** {@code holders} are the incarnations that had staged it. */
   private record Commit(Link link, long[] holders) {
@@ -46,6 +48,7 @@ public final class ShardHistory {
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final Map<String, Life> lives = new TreeMap<>();
   private final Set<String> ahead = new TreeSet<>();
+  private final List<ShardCommits.Gap> gaps = new ArrayList<>();
   private long truncatedThrough;
   private long confirmed;
 
@@ -131,6 +134,19 @@ public final class ShardHistory {
   /** The last commit that a majority is known to have synced. Restarts do not lower it. */
   long confirmed() {
     return confirmed;
+  }
+
+  List<ShardCommits.Gap> gaps() {
+    return gaps;
+  }
+
+  /** Notes that the versions from the last commit through this one hold none of this shard's. */
+  void skipThrough(long version) {
+    gaps.removeIf(gap -> gap.through() >= lastCommit());
+    gaps.add(new ShardCommits.Gap(lastCommit(), version));
+    if (gaps.size() > REMEMBERED_GAPS) {
+      gaps.removeFirst();
+    }
   }
 
   void confirm(long commit) {
