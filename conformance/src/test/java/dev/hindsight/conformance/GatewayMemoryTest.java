@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,27 @@ class GatewayMemoryTest {
         .together(10, _ -> heaps.endpoint.query(query, "", N_TRIPLES))
         .forEach(reply -> assertEquals(200_000, reply.text().lines().count()));
     heaps.patiently(_ -> heaps.endpoint.query(query, "", N_TRIPLES));
+  }
+
+  @Test
+  void loadsOfLongLiteralsAtOnceAreTakenOrRefusedAndTheirRowsStream() throws Exception {
+    String bases = "ACGT".repeat(2_500_000);
+    IntFunction<Endpoint.Reply> load =
+        client ->
+            heaps.endpoint.send(
+                "POST",
+                "/load?format=nt",
+                SmallHeaps.joined(
+                        8,
+                        i -> "<urn:g%d> <urn:bases> \"%s%d_%d\" .".formatted(i, bases, client, i))
+                    .getBytes(US_ASCII));
+    heaps.together(4, load);
+    for (int client = 0; client < 4; client++) {
+      int again = client;
+      heaps.patiently(_ -> load.apply(again));
+    }
+    // The answer is as large as the heap.
+    heaps.assertRows(32, heaps.patiently(_ -> heaps.select("SELECT ?o { ?g <urn:bases> ?o }")));
   }
 
   @Test

@@ -24,6 +24,30 @@ class ReplicaMemoryTest {
   }
 
   @Test
+  void manyReadersOfLongLiteralsAreAnsweredOrRefused() throws Exception {
+    String sequence = "ACGT".repeat(1_500_000);
+    try (SmallHeaps heaps = new SmallHeaps(1200, 150)) {
+      heaps.load(4, i -> "<urn:g%d> <urn:bases> \"%s%d\" .".formatted(i, sequence, i));
+      String query = "SELECT ?o { ?g <urn:bases> ?o }";
+      heaps.together(40, _ -> heaps.select(query)).forEach(reply -> heaps.assertRows(4, reply));
+      heaps.assertRows(4, heaps.patiently(_ -> heaps.select(query)));
+    }
+  }
+
+  @Test
+  void functionsOfLongLiteralsAreAnsweredOrRefused() throws Exception {
+    try (SmallHeaps heaps = new SmallHeaps(1200, 150)) {
+      heaps.load(1, _ -> "<urn:g> <urn:bases> \"%s\" .".formatted("ACGT".repeat(1_000_000)));
+      String query =
+          "SELECT ?g { ?g <urn:bases> ?o FILTER(STRLEN(REPLACE(CONCAT(?o, ?o, '%d'), 'GTA', 'x')) > 0) }";
+      heaps
+          .together(24, i -> heaps.select(query.formatted(i)))
+          .forEach(reply -> heaps.assertRows(1, reply));
+      heaps.assertRows(1, heaps.patiently(_ -> heaps.select(query.formatted(-1))));
+    }
+  }
+
+  @Test
   void groupingsAtOnceAreAnsweredOrRefused() throws Exception {
     try (SmallHeaps heaps = new SmallHeaps(1000, 120)) {
       heaps.load(150_000, "<urn:s%1$d> <urn:label> \"compound %1$d of the library\" ."::formatted);

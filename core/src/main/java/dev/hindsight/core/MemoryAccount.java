@@ -3,7 +3,9 @@ package dev.hindsight.core;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Adds up the heap that clients make a process hold. Whatever grows with a request has a {@link
@@ -25,6 +27,9 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
   /** A smaller change is not booked, so most requests never touch what threads share. */
   private static final long STEP_BYTES = 16 << 10;
 
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MOST_PAUSES = 400;
+
   /** Memory that can be given up at any time. */
   public interface Cache {
     /** It is asked often, so it must not wait. */
@@ -41,7 +46,7 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
   private final long limitBytes;
   private final List<WeakReference<Cache>> caches;
 
-  /** What a lone owner holds past the limit of large ones. Small ones do not pay for it. */
+  /** What lone or urgent owners hold past the limit of large ones. Small ones do not pay for it. */
   private volatile long overdraftBytes;
 
   public MemoryAccount(long limitBytes) {
@@ -123,13 +128,24 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
         : fits(total, largeLimit())) {
       return true;
     }
-    if (total - ownerBytes <= limitBytes / 8 && ownerBytes <= loneLimit()) {
+    return overdrawIf(
+        total - ownerBytes <= limitBytes / 8 && ownerBytes <= loneLimit(), more, total);
+  }
+
+  /** Books a little past the limit, for work that can no longer be refused cleanly. */
+  final boolean takeUrgently(long more) {
+    long total = held.addAndGet(more);
+    return overdrawIf(total <= limitBytes / 8 * 9, more, total);
+  }
+
+  private boolean overdrawIf(boolean allowed, long more, long total) {
+    if (allowed) {
       shedTo(0);
-      overdraftBytes = total - largeLimit();
-      return true;
+      overdraftBytes = Math.max(0, total - largeLimit());
+    } else {
+      held.addAndGet(-more);
     }
-    held.addAndGet(-more);
-    return false;
+    return allowed;
   }
 
   /** Books a change that cannot be refused. */
@@ -244,8 +260,23 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
     /** The same, failing as {@code OVERLOADED}, or as {@code MEMORY_LIMIT} if it can never fit. */
     public void resize(long wanted) {
       if (!tryResize(wanted)) {
-        throw refusal(Math.max(wanted, ownerBytes() + wanted - bookedBytes));
+        throw refusalOf(wanted);
       }
+    }
+
+    /** The failure for a size that {@link #tryResize} has denied. */
+    public HindsightException refusalOf(long wanted) {
+      return refusal(Math.max(wanted, ownerBytes() + wanted - bookedBytes));
+    }
+
+    /** The same, after waiting up to 20 s for room. It blocks, so it is not for an event loop. */
+    public void resizePatiently(long wanted) {
+      for (int pause = 0;
+          pause < MOST_PAUSES && wanted <= root.loneLimit() && !tryResize(wanted);
+          pause++) {
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+      resize(wanted);
     }
 
     private long ownerBytes() {

@@ -5,10 +5,14 @@ import java.util.List;
 
 /** All that one request holds, which is judged as one owner. For one thread at a time. */
 public final class RequestMemory extends MemoryAccount implements AutoCloseable {
+  private static final long MOST_SET_ASIDE_BYTES = 64 << 20;
+
   private final List<Holding> kept = new ArrayList<>(0);
 
   /** It is charged no less than this. */
   private volatile long advanceBytes;
+
+  private volatile boolean answering;
 
   public RequestMemory(MemoryAccount process) {
     super(process, process.limitBytes());
@@ -35,9 +39,20 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     }
   }
 
-  /** Whether other requests hold so much that no further long answer should begin. */
-  public boolean isCrowdedOut() {
-    return root.held.get() - charge(held.get()) > root.largeLimit() / 4 * 3;
+  /**
+   * Begins a long answer, which from then on can only be broken off. So it gets room to grow, and
+   * goes before requests that can still be refused. It is itself refused now if others hold much.
+   */
+  public void beginAnswer() {
+    if (answering) {
+      return;
+    }
+    long own = held.get();
+    if (root.held.get() - charge(own) > root.largeLimit() / 4 * 3) {
+      throw spent();
+    }
+    expect(own + Math.min(own, MOST_SET_ASIDE_BYTES));
+    answering = true;
   }
 
   /** Whether it holds so much that its waiting for more could keep others waiting too. */
@@ -53,7 +68,8 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
   boolean take(long more, long ownerBytes) {
     long total = held.addAndGet(more);
     long beyond = charge(total) - charge(total - more);
-    boolean granted = beyond == 0 || root.take(beyond, charge(total));
+    boolean granted =
+        beyond == 0 || root.take(beyond, charge(total)) || (answering && root.takeUrgently(beyond));
     if (!granted) {
       held.addAndGet(-more);
     }

@@ -250,12 +250,15 @@ final class Formulas {
   private static Formula variadic(Formula[] in, Variadic function) {
     return row -> {
       Term[] values = new Term[in.length];
+      long bytes = 0;
       for (int i = 0; i < in.length; i++) {
         Term value = in[i].term(row);
         if (value == null) {
           return null;
         }
         values[i] = value;
+        bytes += value.bytes().length;
+        row.worksOn(bytes);
       }
       return function.apply(row, values);
     };

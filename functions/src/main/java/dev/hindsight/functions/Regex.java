@@ -66,6 +66,7 @@ final class Regex {
             regex.pattern.stride(),
             result.append(text, copied, matcher.start()));
         copied = matcher.end();
+        row.worksOn(result.length());
       }
     }
     return Strings.like(values[0], result.append(text, copied, text.length()).toString());

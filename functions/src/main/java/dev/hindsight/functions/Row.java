@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Row {
   private static final Object KEY = new Object();
   private static final int MAX_CACHED_REGEXES = 16;
+  private static final int SHORT_TEXT_BYTES = 16 << 10;
 
   private final Slice slice = new Slice();
   private final ArrayList<Regex> regexes = new ArrayList<>();
@@ -43,6 +44,13 @@ final class Row {
     return column == null ? Terms.UNBOUND : column[index];
   }
 
+  /** Tells the run of a text that is long enough for its copies to matter. */
+  void worksOn(long textBytes) {
+    if (textBytes > SHORT_TEXT_BYTES) {
+      scope.worksOn(textBytes);
+    }
+  }
+
   Term term(int id) {
     return read(id).toTerm();
   }
@@ -50,6 +58,7 @@ final class Row {
   /** A term's bytes, until the next read. */
   Slice read(int id) {
     scope.terms().read(id, slice);
+    worksOn(slice.length());
     return slice;
   }
 

@@ -19,6 +19,9 @@ public interface Scope {
   /** Fails the run if it could not hold this much more. */
   default void checkRoomFor(long bytes) {}
 
+  /** Hears that a function is to read or build a long text. It may fail the run. */
+  default void worksOn(long textBytes) {}
+
   /**
    * The run's own object for a key, made on first use: scratch space and parsed parameters. Keys
    * are compared by identity. It is called for every row, and the supplier never calls it again.

@@ -27,6 +27,9 @@ public abstract class Run implements Scope {
 
   private static final int CHUNKS_PER_SPILL = 8;
 
+  /** As read, as a term and as characters; and the result as it grows, and in those forms. */
+  private static final int COPIES_OF_TEXT = 6;
+
   private static final int UNTIMED = Integer.MIN_VALUE;
 
   /** Just under a power of two, since a chunk's array doubles as it grows. */
@@ -45,6 +48,9 @@ public abstract class Run implements Scope {
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
+
+  /** What functions have needed for their longest text. */
+  private long textBytes;
 
   protected Run(
       Term[] parameters,
@@ -286,8 +292,26 @@ public abstract class Run implements Scope {
           ErrorCode.MEMORY_LIMIT,
           "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
     }
-    if (!memory.tryResize(bytesHeld() + overheadBytes())) {
-      throw shortage();
+    if (!tryCharging()) {
+      HindsightException refusal = memory.refusalOf(chargeableBytes());
+      throw refusal.code() == ErrorCode.OVERLOADED ? shortage() : refusal;
+    }
+  }
+
+  /** Charges the node's account with what the run holds now, unless there is no room. */
+  protected final boolean tryCharging() {
+    return memory.tryResize(chargeableBytes());
+  }
+
+  private long chargeableBytes() {
+    return bytesHeld() + overheadBytes() + textBytes;
+  }
+
+  @Override
+  public final void worksOn(long length) {
+    if (COPIES_OF_TEXT * length > textBytes) {
+      textBytes = COPIES_OF_TEXT * length;
+      reserve(0);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.rdf;
 
 import com.apicatalog.jsonld.lang.Keywords;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.MemoryAccount;
 import jakarta.json.JsonArray;
 import jakarta.json.JsonArrayBuilder;
 import jakarta.json.JsonObject;
@@ -201,7 +202,8 @@ final class JsonLdPieces {
   private static void holding(long bytes, Runnable work) {
     int kib = (int) (bytes >> 10);
     KIB.acquireUninterruptibly(kib);
-    try {
+    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+      memory.resizePatiently(bytes);
       work.run();
     } finally {
       KIB.release(kib);

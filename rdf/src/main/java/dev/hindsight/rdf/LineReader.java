@@ -2,6 +2,7 @@ package dev.hindsight.rdf;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -29,10 +30,24 @@ final class LineReader {
   /** Room for any quad that a cluster can hold, with a literal of six-character escapes. */
   private static final int MAX_RESTORED_LINE_BYTES = 4 * MAX_LINE_BYTES;
 
+  /** The block, the rest that follows the line, the term, and what the sink makes of it. */
+  private static final int COPIES_OF_LONG_LINE = 4;
+
   private static final class Block {
     byte[] bytes = new byte[FIRST_BYTES];
     int length;
     long firstLine;
+    final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+
+    /** Its thread keeps the turn until it has parsed such a block, so a load has only one. */
+    boolean isLong() {
+      return bytes.length > 2 * BLOCK_BYTES;
+    }
+
+    void resize(int size) {
+      memory.resizePatiently(size > 2 * BLOCK_BYTES ? (long) COPIES_OF_LONG_LINE * size : size);
+      bytes = Arrays.copyOf(bytes, size);
+    }
   }
 
   private final InputStream input;
@@ -75,16 +90,26 @@ final class LineReader {
   }
 
   private void work(Block block, QuadSink sink) {
-    LineParser parser = new LineParser(document, blankPrefix, sink);
     try {
+      LineParser parser = new LineParser(document, blankPrefix, sink);
       do {
         parse(block, parser);
+        if (block.isLong()) {
+          block.resize(BLOCK_BYTES);
+          parser = new LineParser(document, blankPrefix, sink);
+          turn.unlock();
+        }
       } while (cut(block));
       if (parser.hasGivenStatement()) {
         hasStatement = true;
       }
     } catch (RuntimeException | Error problem) {
       fail(block.firstLine, HindsightException.of(problem));
+    } finally {
+      block.memory.close();
+      if (turn.isHeldByCurrentThread()) {
+        turn.unlock();
+      }
     }
   }
 
@@ -142,6 +167,7 @@ final class LineReader {
   }
 
   private boolean cut(Block block) {
+    boolean filled = false;
     turn.lock();
     try {
       if (ended) {
@@ -150,6 +176,7 @@ final class LineReader {
       fill(block);
       block.firstLine = nextLine;
       nextLine += countLines(block.bytes, block.length);
+      filled = true;
       return true;
     } catch (IOException unreadable) {
       fail(nextLine, RdfReader.unreadable(document, unreadable));
@@ -158,14 +185,19 @@ final class LineReader {
       fail(nextLine, problem);
       return false;
     } finally {
-      turn.unlock();
+      if (!filled) {
+        block.memory.close();
+      }
+      if (!filled || !block.isLong()) {
+        turn.unlock();
+      }
     }
   }
 
   private void fill(Block block) throws IOException {
     int length = unfinishedLine.length;
     if (block.bytes.length < 2 * length) {
-      block.bytes = new byte[2 * length];
+      block.resize(2 * length);
     }
     System.arraycopy(unfinishedLine, 0, block.bytes, 0, length);
     while (true) {
@@ -178,7 +210,7 @@ final class LineReader {
         return;
       }
       if (length < BLOCK_BYTES) {
-        block.bytes = Arrays.copyOf(bytes, BLOCK_BYTES);
+        block.resize(BLOCK_BYTES);
         continue;
       }
       // A carriage return in the last place may be half of a pair.
@@ -194,7 +226,7 @@ final class LineReader {
       if (length >= (document.keepsLabels() ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES)) {
         throw document.failure(ErrorCode.REQUEST_TOO_LARGE, nextLine, 0, TermRules.TOO_LARGE);
       }
-      block.bytes = Arrays.copyOf(bytes, 2 * length);
+      block.resize(2 * length);
     }
   }
 

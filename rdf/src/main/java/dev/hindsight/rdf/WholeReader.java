@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -19,6 +20,9 @@ final class WholeReader {
   /** A parser holds a whole statement in memory, and the whole of a JSON-LD document. */
   private static final int MAX_HELD_BYTES = 64 << 20;
 
+  /** A term is gathered as characters, in a buffer that doubles, and then copied. */
+  private static final int COPIES_OF_TERM = 6;
+
   static {
     JenaSystem.init();
   }
@@ -27,6 +31,7 @@ final class WholeReader {
   private final QuadSink sink;
   private final Function<URI, InputStream> contexts;
   private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+  private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private long statementLine;
   private long heldBytes;
 
@@ -41,7 +46,7 @@ final class WholeReader {
 
   void read(EncodedText input) {
     InputStream text = new CheckedInput(input);
-    try {
+    try (memory) {
       switch (document.syntax()) {
         case JSON_LD ->
             new JsonLdParser(document, contexts, this::emit, sink::ignoredKey)
@@ -80,6 +85,19 @@ final class WholeReader {
           graph == null ? null : checked(graph, 3));
     } catch (RuntimeException refused) {
       throw fail(HindsightException.of(refused));
+    }
+  }
+
+  /** A parser's buffers stay as large as its longest statement has made them. */
+  private void charge() {
+    long bytes =
+        document.syntax() == Syntax.JSON_LD
+            ? 2 * heldBytes
+            : COPIES_OF_TERM * Math.min(heldBytes, TermRules.MAX_TERM_BYTES);
+    try {
+      memory.resizePatiently(Math.max(memory.bytes(), bytes));
+    } catch (HindsightException refused) {
+      throw fail(refused);
     }
   }
 
@@ -144,6 +162,7 @@ final class WholeReader {
         String what = document.syntax() == Syntax.JSON_LD ? "a JSON-LD document" : "a statement";
         throw fail(ErrorCode.REQUEST_TOO_LARGE, line, 0, what + " is over the limit of 64 MiB");
       }
+      charge();
       return count;
     }
   }

@@ -15,6 +15,8 @@ public final class SegmentBuilder implements AutoCloseable {
   /** It takes this much even when the process has no memory to spare. */
   private static final long LEAST_BYTES = 8 << 20;
 
+  private static final int COPIES_OF_LONG_QUAD = 4;
+
   /** The files, which belong to the caller, and what they hold. There are none for no quads. */
   public record Built(List<Path> files, LoadStatistics statistics) {}
 
@@ -37,6 +39,7 @@ public final class SegmentBuilder implements AutoCloseable {
 
   /** Copies a quad of encoded terms. When memory is full, this call writes a segment. */
   public void add(Slice subject, Slice predicate, Slice object, Slice graph) {
+    makeRoom((long) subject.length() + predicate.length() + object.length() + graph.length());
     buffer.add(subject, predicate, object, graph, false);
     long bytes = buffer.bytesHeld();
     if (bytes <= LEAST_BYTES) {
@@ -44,6 +47,17 @@ public final class SegmentBuilder implements AutoCloseable {
     }
     if (buffer.isFull(memoryBytes) || !memory.tryResize(bytes)) {
       spill();
+    }
+  }
+
+  /** A quad with a long term may have to wait, since a segment cannot hold less than one. */
+  private void makeRoom(long quadBytes) {
+    long needed = COPIES_OF_LONG_QUAD * quadBytes;
+    if (needed > LEAST_BYTES && !memory.tryResize(buffer.bytesHeld() + needed)) {
+      if (!buffer.isEmpty()) {
+        spill();
+      }
+      memory.resizePatiently(needed);
     }
   }
 

@@ -29,9 +29,12 @@ import java.util.List;
 final class SpilledQuads {
   private static final int TERMS = 4;
 
+  /** A block does not keep the room that a long term has needed. */
+  private static final int MAX_KEPT_BYTES = 1 << 20;
+
   /** Gathers quads for one append. For one thread. */
   static final class Block {
-    private final Encoder bytes = new Encoder(1024);
+    private Encoder bytes = new Encoder(1024);
     private final int[] starts = new int[TERMS];
     private final int[] ends = new int[TERMS];
     private int quads;
@@ -59,6 +62,7 @@ final class SpilledQuads {
     }
 
     private void clear() {
+      bytes = bytes.array().length > MAX_KEPT_BYTES ? new Encoder(1024) : bytes;
       bytes.clear();
       Arrays.fill(starts, 0);
       Arrays.fill(ends, 0);

@@ -101,7 +101,7 @@ final class LanePosition implements Congestion {
 
   @Override
   public boolean mayRefuse() {
-    return ageNanos() <= Lane.MOST_WAIT_NANOS;
+    return ageNanos() <= Lane.MOST_WAIT_NANOS && !exchange.response().isCommitted();
   }
 
   /**

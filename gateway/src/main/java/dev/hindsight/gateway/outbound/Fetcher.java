@@ -80,12 +80,10 @@ public final class Fetcher {
 
   /** Gets a whole document. */
   public Fetched<byte[]> fetch(String address, String accept, Deadline deadline) {
-    return fetch(
-        address,
-        accept,
-        null,
-        deadline,
-        HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_BYTES));
+    try (ChargedBodies bodies = new ChargedBodies()) {
+      return fetch(
+          address, accept, null, deadline, HttpResponse.BodyHandlers.limiting(bodies, MAX_BYTES));
+    }
   }
 
   /** Posts a form, and returns once the answer begins. The caller closes its body. */
@@ -172,6 +170,9 @@ public final class Fetcher {
         fresh.shutdown();
       }
     } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof HindsightException noRoom) {
+        throw noRoom;
+      }
       throw failed(request.uri().toString(), describe(failure.getCause()));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

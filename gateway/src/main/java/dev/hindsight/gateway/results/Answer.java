@@ -134,11 +134,7 @@ public abstract sealed class Answer implements ResultSink
     }
     if (out.length() >= sendAtBytes) {
       exchange.check();
-      // An answer that has begun can only be broken off, so room is kept for those.
-      if (!exchange.response().isCommitted() && exchange.memory().isCrowdedOut()) {
-        throw MemoryAccount.spent();
-      }
-
+      exchange.memory().beginAnswer();
       response().part(out.bytes(), out.length());
       out.clear();
       sendAtBytes = PART_BYTES;

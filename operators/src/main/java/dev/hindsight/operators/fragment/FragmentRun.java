@@ -1,5 +1,7 @@
 package dev.hindsight.operators.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -37,8 +39,33 @@ final class FragmentRun extends ShardRun {
   /** A page leaves after this long, even if empty, so that silence always means a stall. */
   private static final long PAGE_NANOS = 5_000_000;
 
+  private static final long ROOM_WAIT_NANOS = 20_000_000;
+
   /** A gateway's wish for another page. */
-  record Demand(int rows, CompletableFuture<byte[]> reply) {}
+  static final class Demand {
+    final int rows;
+
+    /** Dropped once it is given, or a fragment would keep its pages for as long as it waits. */
+    private @Nullable CompletableFuture<byte[]> reply;
+
+    Demand(int rows, CompletableFuture<byte[]> reply) {
+      this.rows = rows;
+      this.reply = reply;
+    }
+
+    void answer(byte[] page) {
+      CompletableFuture<byte[]> waiting = requireNonNull(reply);
+      reply = null;
+      waiting.complete(page);
+    }
+
+    /** Does nothing once it has been answered. */
+    void fail(Throwable failure) {
+      if (reply != null) {
+        reply.completeExceptionally(HindsightException.of(failure));
+      }
+    }
+  }
 
   private final Fragment fragment;
   private final long expectedBytes;
@@ -51,6 +78,8 @@ final class FragmentRun extends ShardRun {
   private @Nullable TupleSet sentRows;
   private Demand demand;
   private int rows;
+  private long longTermBytes;
+  private long expectedPageBytes;
   private boolean hasWaited;
   private boolean hasWritten;
   private long pageStartNanos = System.nanoTime();
@@ -102,20 +131,23 @@ final class FragmentRun extends ShardRun {
       Encoder.SPARES.giveBack(body);
       releaseStrangers();
       releaseMemory();
-      demand.reply().complete(page);
+      demand.answer(page);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       releaseMemory();
-      demand.reply().completeExceptionally(HindsightException.of(failure));
+      demand.fail(failure);
     }
   }
 
   @Override
   protected long overheadBytes() {
     return super.overheadBytes()
-        + body.array().length
-        + slice.ownBytes()
+        + Math.max(expectedPageBytes, pageBytes())
         + (sentRows == null ? 0 : JoinTable.bytes(fragment.outputs().length + 1, sentRows.size()))
         + (hasWaited ? WAITING_BYTES : 0);
+  }
+
+  private long pageBytes() {
+    return body.array().length + longTermBytes + slice.ownBytes();
   }
 
   /**
@@ -203,7 +235,7 @@ final class FragmentRun extends ShardRun {
       if (fragment.distinct() && isRepeat(columns, row)) {
         continue;
       }
-      if (rows >= demand.rows() || body.size() >= PAGE_BYTES) {
+      if (rows >= demand.rows || body.size() >= PAGE_BYTES) {
         turnPage();
       }
       body.number(columns[0][row]);
@@ -212,6 +244,10 @@ final class FragmentRun extends ShardRun {
         writeCell(cell, row);
       }
       rows++;
+      // A long page leaves before the fragment gives way, so that few exist at once.
+      if (longTermBytes >= 2L * PAGE_BYTES) {
+        turnPage();
+      }
       spend(4L * outputs.length);
     }
     return true;
@@ -235,8 +271,9 @@ final class FragmentRun extends ShardRun {
     if (number == fresh) {
       read(id, slice);
       if (slice.length() > MAX_KEPT_BYTES) {
-        // The page's buffer may double, and is copied into the reply.
-        checkRoomToGrow(3L * (body.size() + slice.length()));
+        // The page's buffer is copied into the reply, and that into the connection's.
+        longTermBytes += 2L * slice.length();
+        reserve(0);
       }
       body.number(Page.NEW_TERM).slice(slice);
     } else {
@@ -244,17 +281,40 @@ final class FragmentRun extends ShardRun {
     }
   }
 
+  /**
+   * A fragment that fails midway starts again from its first row. So after a large page it waits
+   * for room for another, and meanwhile answers with empty ones.
+   */
   private void turnPage() {
+    long lastPageBytes = pageBytes();
+    sendPage();
+    while (lastPageBytes > PAGE_BYTES && !setsAside(lastPageBytes)) {
+      deadline.check();
+      Fiber.sleepNanos(ROOM_WAIT_NANOS);
+      sendPage();
+    }
+  }
+
+  private boolean setsAside(long bytes) {
+    expectedPageBytes = bytes + PAGE_BYTES;
+    boolean granted = tryCharging();
+    expectedPageBytes = granted ? expectedPageBytes : 0;
+    return granted;
+  }
+
+  private void sendPage() {
     hasWaited = true;
     reserve(0);
     CompletableFuture<Demand> next = new CompletableFuture<>();
     long cursor = cursors.park(next, deadline);
-    demand.reply().complete(takePage(cursor));
+    demand.answer(takePage(cursor));
     sentTerms = new TupleSet(1);
     body = body.array().length > MAX_KEPT_BYTES ? new Encoder(4096) : body;
     slice = slice.ownBytes() > MAX_KEPT_BYTES ? new Slice() : slice;
     body.clear();
     rows = 0;
+    longTermBytes = 0;
+    expectedPageBytes = 0;
     // It has only shrunk, so this cannot fail.
     reserve(0);
     demand = Fiber.await(next);

@@ -81,7 +81,8 @@ public final class FragmentService implements Network.Handler {
 
   private CompletableFuture<byte[]> open(Decoder in) {
     FragmentRequests.Header header = FragmentRequests.Header.read(in);
-    var first = new FragmentRun.Demand(Math.max(1, header.pageRows()), new CompletableFuture<>());
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    var first = new FragmentRun.Demand(Math.max(1, header.pageRows()), reply);
     Deadline deadline = Deadline.afterMillis(header.millisLeft());
     Footprint footprint = header.footprint() ? new Footprint() : null;
     Compiled code = compile(in);
@@ -115,11 +116,11 @@ public final class FragmentService implements Network.Handler {
             run.announcePast(header.quietEntries());
             run.execute(code.operator(), in);
           } catch (RuntimeException failure) {
-            first.reply().completeExceptionally(HindsightException.of(failure));
+            first.fail(failure);
           }
           return first;
         });
-    return first.reply();
+    return reply;
   }
 
   private Compiled compile(Decoder in) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExternalSort implements AutoCloseable {
   private static final int BYTES_PER_ARRAY = 24;
 
+  /** As it is given and as its chunk grows; and again as that is sorted and written. */
+  private static final int COPIES_OF_RECORD = 4;
+
   /** Of the records that the merge hands over at a time. */
   private static final int PIECE_BYTES = 1 << 20;
 
@@ -66,6 +69,8 @@ public final class ExternalSort implements AutoCloseable {
   /** What the merge will hold for the chunks that were written. */
   private long mergeBytes;
 
+  private long passingBytes;
+
   // Only the sort's thread touches these.
   private final List<SpillFile.Reader> written = new ArrayList<>();
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
@@ -79,9 +84,10 @@ public final class ExternalSort implements AutoCloseable {
 
   /** Adds a record. None may be added once {@link #next} has been called. */
   public void add(byte[]... record) {
-    filling.add(record);
     longestRecord = Math.max(longestRecord, bytes(record));
-    memory.resize(filling.bytesHeld() + writing.bytesHeld() + mergeBytes);
+    passingBytes = Math.max(passingBytes, COPIES_OF_RECORD * longestRecord);
+    memory.resize(filling.bytesHeld() + writing.bytesHeld() + mergeBytes + passingBytes);
+    filling.add(record);
     if (filling.isFull(chunkBytes)) {
       mergeBytes += SpillFile.bytesToRead(longestRecord);
       longestRecord = 0;

@@ -50,9 +50,11 @@ final class SpillFile implements Closeable {
     file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  /** What a reader holds: a block, which ends with a whole record, and that record again. */
+  /**
+   * What a reader holds: a block and a record. A block that a long record has filled is not kept.
+   */
   static long bytesToRead(long longestRecord) {
-    return BLOCK_BYTES + 2 * longestRecord;
+    return 2 * BLOCK_BYTES + longestRecord;
   }
 
   Reader write(Reader records) throws IOException {
@@ -132,6 +134,10 @@ final class SpillFile implements Closeable {
         System.arraycopy(rest.array(), rest.offset(), record[i], shared, rest.length());
       }
       previous = record;
+      if (!in.hasMore()) {
+        in = new Decoder(new byte[0]);
+        rest.set(new byte[0], 0, 0);
+      }
       return record;
     }
 

@@ -3,6 +3,7 @@ package dev.hindsight.query.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
@@ -72,7 +73,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private double limitMicros;
 
   private int openCalls;
-  private int longestPageBytes;
+  private long pageBytes;
   private boolean sentSinceWait;
   private boolean disturbed;
   private boolean detoured;
@@ -173,10 +174,27 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
-  /** With the page that it reads, one that was asked for ahead, and notes of the rows taken. */
   @Override
   protected long overheadBytes() {
-    return super.overheadBytes() + 3L * longestPageBytes;
+    return super.overheadBytes() + pageBytes;
+  }
+
+  /** The first pages of the answers that it is joining, which it gathers before it reads any. */
+  long pageBytes() {
+    return pageBytes;
+  }
+
+  void holdPages(long bytes) {
+    pageBytes = bytes;
+    reserve(0);
+  }
+
+  void dropPages(long bytesLeft) {
+    pageBytes = bytesLeft;
+  }
+
+  MemoryAccount account() {
+    return query.congestion().memory(federation.memory());
   }
 
   @Override
@@ -239,7 +257,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   void received(Page page, int width) {
-    longestPageBytes = Math.max(longestPageBytes, page.bytes());
     remoteProbes += page.probes();
     remoteEntries += page.entries();
     remoteRows += page.passed();

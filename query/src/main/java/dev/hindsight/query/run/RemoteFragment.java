@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** A fragment that stores run: how it is sent to a shard, and how the first rows are read. */
 final class RemoteFragment {
   private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** An answer with this much from one shard is long, however few its rows. */
+  private static final int LONG_ANSWER_BYTES = 4 << 20;
+
   private static final int MIN_PAGE_ROWS = 16;
   private static final int BRIEF_TURNS = 8;
 
@@ -136,6 +140,7 @@ final class RemoteFragment {
     List<List<Page>> pages = new ArrayList<>(calls.size());
     calls.forEach(_ -> pages.add(new ArrayList<>(1)));
     int[] rows = new int[calls.size()];
+    long[] bytes = new long[calls.size()];
     int fullest = 0;
     boolean more = true;
     for (int turn = 0; more && (turn < BRIEF_TURNS || fullest < enough); turn++) {
@@ -146,7 +151,9 @@ final class RemoteFragment {
         if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
           Page page = nextPage(run, calls.get(i), full);
           pages.get(i).add(page);
-          rows[i] += page.rows();
+          run.holdPages(run.pageBytes() + page.bytes());
+          bytes[i] += page.bytes();
+          rows[i] = bytes[i] < LONG_ANSWER_BYTES ? rows[i] + page.rows() : full;
           fullest = Math.max(fullest, rows[i]);
           announced += page.announced();
           read += page.announced() == 0 ? page.entries() : 0;

@@ -105,6 +105,22 @@ final class RemoteOperator implements Operator {
       Sink sink,
       long mostEntries,
       Operator otherwise) {
+    long pageBytes = run.pageBytes();
+    try {
+      return joinPages(run, input, stores, covered, sink, mostEntries, otherwise);
+    } finally {
+      run.dropPages(pageBytes);
+    }
+  }
+
+  private boolean joinPages(
+      QueryRun run,
+      Batch input,
+      long stores,
+      boolean covered,
+      Sink sink,
+      long mostEntries,
+      Operator otherwise) {
     Memory memory = memory(run, input);
     int sentAhead = memory.unreadKeys;
     int[] numbers = ask(run, memory, input, stores, covered, mostEntries);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.fragment.Delivered;
 import dev.hindsight.operators.fragment.Fragment;
@@ -57,6 +58,13 @@ final class ShardCall {
     }
   }
 
+  /** A page came, and the gateway had no room for it. Another copy's would be no smaller. */
+  private static final class NoRoom extends HindsightException {
+    NoRoom() {
+      super(ErrorCode.OVERLOADED, MemoryAccount.spent().getMessage());
+    }
+  }
+
   /** A request to the copy of that index, for its first page or for its next. */
   private record Attempt(int copy, boolean opens, CompletableFuture<byte[]> reply) {}
 
@@ -68,6 +76,7 @@ final class ShardCall {
   private final Replicas.Copies copies;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
+  private final ArrivedPages arrived;
   private long startNanos;
   private long wantedNanos;
   private long sentNanos;
@@ -98,6 +107,7 @@ final class ShardCall {
     this.shard = shard;
     this.fragment = fragment;
     this.request = request;
+    arrived = new ArrivedPages(run.account());
     view = run.federation().replicas().view();
     copies = view.copies(run.query().catalog().layout(), shard);
     long now = System.nanoTime();
@@ -216,21 +226,23 @@ final class ShardCall {
   private void finish() {
     if (!finished) {
       finished = true;
+      arrived.close();
       run.callEnded();
     }
   }
 
   private void abandonAttempts() {
     for (Attempt attempt : attempts) {
-      attempt.reply.thenAccept(
-          reply -> {
-            Page page = new Page(reply);
-            if (!page.isLast()) {
-              release(attempt.copy, page.cursor());
-            }
-          });
+      attempt.reply.thenAccept(reply -> discard(attempt.copy, reply));
     }
     attempts.clear();
+  }
+
+  private void discard(int copy, byte[] reply) {
+    Page page = new Page(reply);
+    if (!page.isLast()) {
+      release(copy, page.cursor());
+    }
   }
 
   private void release(int copy, long waiting) {
@@ -297,6 +309,9 @@ final class ShardCall {
   }
 
   private void failed(HindsightException failure) {
+    if (failure instanceof NoRoom) {
+      throw failure;
+    }
     run.query().deadline().check();
     disturbed();
     lastFailure = failure;
@@ -404,10 +419,13 @@ final class ShardCall {
                 timing = false;
                 view.answered(copies, node, startNanos);
               }
-              if (failure == null) {
+              if (failure != null) {
+                reply.completeExceptionally(failure);
+              } else if (arrived.admit(bytes.length)) {
                 reply.complete(bytes);
               } else {
-                reply.completeExceptionally(failure);
+                discard(copy, bytes);
+                reply.completeExceptionally(new NoRoom());
               }
             });
   }
