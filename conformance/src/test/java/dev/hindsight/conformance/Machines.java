@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -44,21 +46,29 @@ final class Machines implements AutoCloseable {
     Path machine = folder.resolve(name);
     nodes.put(
         name,
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-                "-Xmx1g",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
+        program(
                 "node",
                 "--config=" + machine.resolve("cluster.json"),
                 "--name=" + name,
                 "--data=" + machine.resolve("data"),
                 "--loops=1")
-            .redirectErrorStream(true)
             .redirectOutput(machine.resolve("log").toFile())
             .start());
+  }
+
+  /** The {@code hindsight} command, as a process of its own. */
+  static ProcessBuilder program(String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+                "-Xmx1g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).redirectErrorStream(true);
   }
 
   void awaitReady() throws IOException {

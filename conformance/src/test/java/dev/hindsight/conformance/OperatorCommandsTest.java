@@ -3,23 +3,31 @@ package dev.hindsight.conformance;
 import static dev.hindsight.conformance.Shell.failsWith;
 import static dev.hindsight.conformance.Shell.succeeds;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -143,6 +151,49 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aMirrorOutlastsATimeOnItsOwnStoresNode() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      for (int added = 0; added < 3; added++) {
+        cluster.command("add-node");
+      }
+      cluster.command("add-store", "host", "--replicas=1", "--on=node-2");
+      cluster.command("add-store", "genes", "--replicas=1", "--on=node-3");
+      cluster.command("add-mirror", "genes=host");
+      cluster.command("drain", "node-2", "--on=node-3");
+      cluster.command("add-replica", "host", "--on=node-4");
+      assertEquals(List.of("node-4"), followers("genes", cluster));
+    }
+  }
+
+  @Test
+  void commandsSideBySideAddANodeEach(@TempDir Path folder) throws Exception {
+    Path out = init(folder, 3, "--replicas=1", "--shards=1");
+    try (Machines machines = new Machines(folder, out)) {
+      for (String name : List.of("node-1", "node-2", "node-3")) {
+        machines.startOnItsOwnFiles(name);
+      }
+      machines.awaitReady();
+      int port = TestCluster.freePorts();
+      List<Process> commands = new ArrayList<>();
+      try (FileChannel lock = FileChannel.open(out.resolve("cluster.lock"), CREATE, WRITE);
+          FileLock _ = lock.lock()) {
+        for (int host = 0; host < 2; host++) {
+          commands.add(
+              Machines.program(
+                      "cluster", "add-node", "--dir=" + out, "--host=127.0.0.1:" + (port + host))
+                  .redirectOutput(folder.resolve("said-" + host).toFile())
+                  .start());
+        }
+        Fiber.sleepNanos(10_000_000_000L);
+      }
+      for (Process command : commands) {
+        assertEquals(0, command.waitFor());
+      }
+      assertEquals(5, LocalCluster.open(out).names().size());
+    }
+  }
+
+  @Test
   void aLongCommandKeepsWhatAnotherSetMeanwhile() throws IOException {
     try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
       LocalCluster asOpenedBefore = cluster.local();
@@ -191,6 +242,23 @@ class OperatorCommandsTest {
       succeeds(
           "cluster", "add-gateway", "--dir", out, "--host=127.0.0.1:" + TestCluster.freePorts());
       assertNotEquals(operator.rootToken(), operator.issuedTo("gateway-1").rootToken());
+
+      // Nor one that no gateway can judge, here since they show another authority's certificate.
+      Path other = Files.createDirectory(folder.resolve("other"));
+      Secrets stranger = new Secrets(init(other, 1, "--replicas=1", "--shards=1"));
+      Path machine = folder.resolve(name);
+      Secrets foreign = stranger.issuedTo(name);
+      Files.copy(foreign.certificate(), machine.resolve("https-certificate.pem"));
+      Files.copy(foreign.key(), machine.resolve("https-key.pem"));
+      machines.process(name).destroyForcibly().onExit().join();
+      machines.start(name);
+      try (AdminClient admin = LocalCluster.open(out).connect()) {
+        assertTrue(
+            Polling.await(Duration.ofMinutes(2), () -> admin.report(name).state().isReady()));
+      }
+      String host = "--host=127.0.0.1:" + TestCluster.freePorts();
+      succeeds("cluster", "add-gateway", "--dir", out, host);
+      assertNotEquals(operator.rootToken(), operator.issuedTo("gateway-2").rootToken());
     }
   }
 

@@ -124,6 +124,7 @@ final class Changer implements AutoCloseable {
   void finishCopy(Shard shard, String node, boolean voting) throws IOException {
     awaitCopies(shard, List.of(node));
     if (voting && !shard.voters().contains(node)) {
+      Mirrors.noteAll(operator);
       amend(new LayoutChange.AddVoter(shard.id(), node));
     }
     System.out.printf(
@@ -136,14 +137,8 @@ final class Changer implements AutoCloseable {
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
   void extendMirrors(int host, String node) throws IOException {
     Layout layout = operator.layout();
-    for (Store store : layout.liveStores()) {
+    for (Store store : Mirrors.hostedBy(host, operator)) {
       List<Shard> shards = layout.shardsOf(store.id());
-      if (store.id() == host
-          || shards.stream()
-              .flatMap(shard -> shard.followers().stream())
-              .noneMatch(follower -> follower.hostStore() == host)) {
-        continue;
-      }
       for (Shard shard : shards) {
         if (layout.mirroringNodes(shard, host).contains(node)) {
           if (!shard.nodes().contains(node)) {

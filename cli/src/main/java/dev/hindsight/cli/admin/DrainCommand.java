@@ -46,6 +46,8 @@ final class DrainCommand extends ChangeCommand {
     // Drains take turns, or each would fill the node that the other empties.
     try (FileChannel turn = FileChannel.open(file(changer, "drain.lock"), CREATE, WRITE);
         FileLock _ = turn.lock()) {
+      // The drain before may have added nodes.
+      changer.cluster().reconfigure(present -> present);
       // A split may leave new shards here meanwhile.
       while (!held(changer).isEmpty()) {
         moveAll(changer);

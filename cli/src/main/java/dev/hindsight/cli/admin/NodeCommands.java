@@ -1,5 +1,7 @@
 package dev.hindsight.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.LocalCluster;
@@ -20,6 +22,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +49,10 @@ final class NodeCommands {
     @Option(names = "--port", paramLabel = "PORT", description = "A gateway's, for clients.")
     @Nullable Integer port;
 
-    /** Issues the node's files, and tells the cluster where it will be. */
-    void put(Changer changer, String name, List<Role> roles) throws IOException {
+    /**
+     * Issues the node's files, and tells the cluster where it will be. It is named under the lock.
+     */
+    void put(Changer changer, Supplier<String> naming, List<Role> roles) throws IOException {
       LocalCluster cluster = changer.cluster();
       if (host == null) {
         throw Usage.error("give the node's --host");
@@ -55,15 +61,18 @@ final class NodeCommands {
       ClusterConfig config = cluster.config();
       int usualPort = ((Address.Tcp) Address.parse(config.nodes().getFirst().address())).port();
       Host place = Host.of(host, zone, usualPort, List.of());
+      int httpPort = port == null ? config.gateways().getFirst().getPort() : port;
+      AtomicReference<String> named = new AtomicReference<>("");
       cluster.reconfigure(
           present ->
               Deployment.put(
                   cluster.folder(),
                   present,
-                  name,
+                  named.updateAndGet(_ -> naming.get()),
                   roles,
                   place,
-                  port == null ? config.gateways().getFirst().getPort() : port));
+                  httpPort));
+      String name = requireNonNull(named.get());
       changer.announce(cluster.config().node(name));
       if (roles.contains(Role.GATEWAY)) {
         RootTokens.withholdIfEnded(cluster.folder(), config.gateways(), name);
@@ -89,12 +98,11 @@ final class NodeCommands {
 
     void add(Changer changer, Role role, String namePrefix) throws IOException {
       LocalCluster cluster = changer.cluster();
-      String name = cluster.freeName(namePrefix);
       if (cluster.isLocal()) {
         machine.requireUnused();
         changer.awaitReady(changer.spawn(namePrefix, role).name(), 0);
       } else {
-        machine.put(changer, name, List.of(role));
+        machine.put(changer, () -> cluster.freeName(namePrefix), List.of(role));
       }
     }
   }
@@ -148,7 +156,7 @@ final class NodeCommands {
         changer.awaitReady(name, 0);
         System.out.println(name + " is ready.");
       } else {
-        machine.put(changer, name, node.roles());
+        machine.put(changer, () -> name, node.roles());
       }
     }
 

@@ -18,29 +18,29 @@ final class RootTokens {
 
   private RootTokens() {}
 
-  /** Gives a new gateway a root token of its own, if a running one refuses the operator's. */
+  /** Gives a new gateway a root token of its own, unless a running one takes the operator's. */
   static void withholdIfEnded(Path folder, List<URI> gateways, String node) throws IOException {
     Secrets operator = new Secrets(folder);
-    if (isRefused(operator, gateways)) {
+    if (!isTaken(operator, gateways)) {
       Path issued = operator.issuedTo(node).adminToken();
       TextFiles.writePrivate(issued, GatewaySettings.newToken() + "\n");
       System.out.printf(
-          "The gateways refuse %s, so %s holds a new root token. Put theirs in both, if they have another.%n",
+          "No running gateway has taken %s, so %s holds a new root token. If you have the current one, put it in both.%n",
           operator.adminToken(), issued);
     }
   }
 
   /** Asks until one gateway has judged it. */
-  private static boolean isRefused(Secrets operator, List<URI> gateways) throws IOException {
+  private static boolean isTaken(Secrets operator, List<URI> gateways) throws IOException {
     String token = operator.rootToken();
     for (URI gateway : gateways) {
       try (GatewayClient client =
           new GatewayClient(gateway.toString(), token, operator.authority())) {
         client.json(client.request("/queries").timeout(PATIENCE));
-        return false;
+        return true;
       } catch (HindsightException failure) {
         if (failure.code() == ErrorCode.UNAUTHENTICATED) {
-          return true;
+          return false;
         }
       } catch (IOException _) {
         // It is down, and the next may answer.

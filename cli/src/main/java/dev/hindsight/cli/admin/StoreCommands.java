@@ -86,6 +86,8 @@ final class StoreCommands {
       Set<String> nodes = new TreeSet<>();
       changer.shards(name, null).forEach(shard -> nodes.addAll(shard.nodes()));
       changer.amend(new LayoutChange.DropStore(name));
+      Mirrors.forget(
+          each -> each.store().equals(name) || each.host().equals(name), changer.operator());
       Layout layout = changer.operator().layout();
       nodes.removeIf(node -> !layout.shardsOn(node).isEmpty());
       System.out.println(
@@ -171,6 +173,7 @@ final class StoreCommands {
     void change(Changer changer) throws IOException {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
       changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
+      Mirrors.note(mirror, changer.operator());
       changer.awaitStore(mirror.store());
       System.out.println(mirror.host() + " mirrors " + mirror.store() + ".");
     }
@@ -185,6 +188,7 @@ final class StoreCommands {
     void change(Changer changer) throws IOException {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
       changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
+      Mirrors.forget(mirror::equals, changer.operator());
       System.out.println(mirror.host() + " does not mirror " + mirror.store() + ".");
     }
   }

@@ -183,6 +183,7 @@ class EndedAccessTest {
     Client.Reply refused = writer.send("POST", "/load", type, "<urn:s> <urn:p> <urn:o> .");
     assertEquals(403, refused.status());
     assertFalse(refused.body().contains("store:a"), refused.body());
+    assertEquals(403, writer.send("POST", "/data?graph=urn:new", type, "").status());
   }
 
   @Test

@@ -58,7 +58,8 @@ final class LoadIntake {
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
-    if (mode != UploadedFiles.Mode.ADD) {
+    // A request that names no graph may have no statement for the store's own.
+    if (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph())) {
       checkGraph(usualGraph);
     }
     for (int i = 0; i < threads; i++) {
