@@ -36,6 +36,11 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Outcome> submit(Command command);
 
+  /** Whether a leader can be reached, now or within the time of an election. It never fails. */
+  default CompletableFuture<Boolean> takesCommands() {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Like {@link #submit}, for a command that may wait some milliseconds to share a Raft entry. */
   default CompletableFuture<Outcome> submitPatiently(Command command) {
     return submit(command);

@@ -211,7 +211,7 @@ public final class Node {
                 config.firstLayout(),
                 ReplicaServer.witnesses(network, config.namesWith(Role.REPLICA)),
                 new LeaderCourier(network)));
-    waits.add(() -> member.isReady() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
+    waits.add(() -> member.isServing() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
   private void startPlanner(Path folder, Network network, LedgerClient ledger) {

@@ -3,9 +3,11 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,13 +23,19 @@ final class Backlog {
   private static final int MAX_WANTED = 1_024;
 
   private final ShardDisk disk;
+  private final Timers timers;
   private final Map<WriteId, WritePart> batches = new HashMap<>();
+
+  /** When each batch without files came, oldest first. A load is slow to prepare, and light. */
+  private final Map<WriteId, Long> arrivals = new LinkedHashMap<>();
+
   private final TreeMap<Long, Link> linksByPrevious = new TreeMap<>();
   private long bytes;
   private long applied;
   private long newest;
 
-  Backlog(ShardDisk disk) {
+  Backlog(ShardDisk disk, Timers timers) {
+    this.timers = timers;
     this.disk = disk;
     applied = disk.applied();
     newest = applied;
@@ -58,7 +66,19 @@ final class Backlog {
   void hold(WriteId id, WritePart batch) {
     if (batches.putIfAbsent(id, batch) == null) {
       bytes += batch.weight();
+      if (!batch.hasFiles()) {
+        arrivals.put(id, timers.nowMillis());
+      }
     }
+  }
+
+  /** The oldest of the small writes that were already here at a time. */
+  List<WriteId> heldSince(long millis, int most) {
+    return arrivals.entrySet().stream()
+        .takeWhile(arrival -> arrival.getValue() <= millis)
+        .limit(most)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Notes a commit, and its batch if that came along. */
@@ -140,6 +160,7 @@ final class Backlog {
   }
 
   private boolean forget(WriteId id) {
+    arrivals.remove(id);
     WritePart batch = batches.remove(id);
     bytes -= batch == null ? 0 : batch.weight();
     return batch != null;

@@ -51,6 +51,7 @@ final class Replica {
   private final ShardDisk disk;
   private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
   private final Backlog backlog;
+  private final Evictions evictions;
   private final ShardCatchUp catchUp;
   private final SharedSyncs syncs;
   private final PriorityQueue<Reader> readers =
@@ -86,7 +87,8 @@ final class Replica {
     this.disk = disk;
     this.nonce = nonce;
     appliedAtStart = disk.applied();
-    backlog = new Backlog(disk);
+    backlog = new Backlog(disk, world.timers());
+    evictions = new Evictions(world, backlog, serial);
     syncs = new SharedSyncs(disk, world.timers(), serial);
     catchUp = new ShardCatchUp(world, layout, shard, disk, backlog, serial, this::publish);
   }
@@ -216,7 +218,12 @@ final class Replica {
 
   /** Gives the incarnation, once the batch is durable. */
   CompletableFuture<Long> stage(ReplicaRequest.Stage request) {
-    return after(request.buildsOn(), () -> hold(request));
+    return after(
+        request.buildsOn(),
+        () -> {
+          CompletableFuture<Void> room = evictions.makeRoom();
+          return room.isDone() ? hold(request) : room.thenComposeAsync(_ -> hold(request), serial);
+        });
   }
 
   private CompletableFuture<Void> hold(ReplicaRequest.Stage request) {

@@ -27,8 +27,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,11 +49,6 @@ public final class BulkLoad {
   private static final int BUILDER_BYTES_PER_QUAD = 128;
 
   private static final long KEEP_ALIVE_MILLIS = 10_000;
-
-  /** A replica that has all files by the commit applies it without delay. */
-  private static final long STRAGGLER_MILLIS = 2_000;
-
-  private static final long COMMIT_PATIENCE_MILLIS = 60_000;
 
   /** A voter answers once it has fetched and prepared the files, after any loads before them. */
   private static final long PREPARING_MILLIS = 1_800_000;
@@ -83,6 +78,7 @@ public final class BulkLoad {
   private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
   private final Path folder;
   private final Uploads uploads;
+  private final Semaphore runSlots;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
@@ -106,7 +102,9 @@ public final class BulkLoad {
     layout = catalog.layout();
     graphs = new LoadGraphs(claims, catalog, rest);
     limits = new LoadLimits(catalog, graphs);
-    uploads = new Uploads(workshop.network(), workshop.waiters(), layout, id);
+    uploads =
+        new Uploads(workshop.network(), workshop.waiters(), committer, committer.laggards(), id);
+    runSlots = workshop.runSlots();
     folder = workshop.enter(this, id);
     keepAlive();
   }
@@ -296,7 +294,7 @@ public final class BulkLoad {
   private void process(Lane lane, SpilledQuads run) {
     CompletableFuture<Void> done =
         workshop
-            .process(() -> build(run), built -> ship(lane, built))
+            .process(runSlots, () -> build(run), built -> ship(lane, built))
             .exceptionally(
                 cause -> {
                   fail(cause);
@@ -318,7 +316,7 @@ public final class BulkLoad {
 
   private void ship(Lane lane, SegmentBuilder.Built built) {
     List<SegmentFile> files = new ArrayList<>();
-    built.files().forEach(path -> files.add(uploads.send(lane.shard, path)));
+    built.files().forEach(path -> files.add(uploads.send(lane.shard.id(), path)));
     synchronized (lane) {
       lane.files.addAll(files);
     }
@@ -354,6 +352,10 @@ public final class BulkLoad {
     return CompletableFuture.supplyAsync(
             () -> {
               finished = finished == null ? finish() : finished;
+              // If the ledger is away, the commit will wait for it.
+              committer.snapshot().exceptionally(_ -> committer.known()).join();
+              uploads.followMoves();
+              uploads.awaitStragglers();
               return finished;
             },
             workshop.waiters())
@@ -366,7 +368,7 @@ public final class BulkLoad {
                 committer.commit(
                     last,
                     addition,
-                    Math.min(COMMIT_PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    Math.min(Uploads.PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     workshop.waiters()))
         .whenComplete(
@@ -392,7 +394,6 @@ public final class BulkLoad {
     }
     awaitBuilders();
     check();
-    uploads.settled().completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
     graphs.settle(committer.known());
     LoadContents contents = new LoadContents(statistics, graphs);
     declare(contents);
@@ -412,8 +413,8 @@ public final class BulkLoad {
           .commit(
               Write.EMPTY,
               split -> split.describe((_, record) -> names.accept(record)),
-              COMMIT_PATIENCE_MILLIS,
-              COMMIT_PATIENCE_MILLIS,
+              Uploads.PATIENCE_MILLIS,
+              Uploads.PATIENCE_MILLIS,
               workshop.waiters())
           .join();
     }

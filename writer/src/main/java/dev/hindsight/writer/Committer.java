@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.member.Courier;
 import dev.hindsight.wire.Network;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
  * nothing, and offers it the same commit again.
  */
-public final class Committer {
+public final class Committer implements Uploads.Layouts {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long ANSWER_MILLIS = 10_000;
   private static final long LOAD_APPLYING_MILLIS = 300_000;
@@ -127,11 +128,26 @@ public final class Committer {
       attempt.refresh();
       return attempt.result;
     }
-    if (now - refreshedMillis >= REFRESH_MILLIS && refreshing.compareAndSet(false, true)) {
-      snapshot().whenComplete((_, _) -> refreshing.set(false));
-    }
+    refreshLayout();
     attempt.splitter.execute(() -> attempt.begin(known, false));
     return attempt.result;
+  }
+
+  @Override
+  public Layout layout() {
+    return known().layout();
+  }
+
+  @Override
+  public void refreshLayout() {
+    if (timers.nowMillis() - refreshedMillis >= REFRESH_MILLIS
+        && refreshing.compareAndSet(false, true)) {
+      snapshot().whenComplete((_, _) -> refreshing.set(false));
+    }
+  }
+
+  Laggards laggards() {
+    return laggards;
   }
 
   /** The last catalog that this process has seen. Only after a snapshot has been taken. */
@@ -377,6 +393,10 @@ public final class Committer {
                     || cause.code() == ErrorCode.OVERLOADED) {
                   round.discard();
                   giveUp(cause);
+                } else if (reason(cause) instanceof NoMajority && answerMillis == ANSWER_MILLIS) {
+                  // It would be in vain to wait for this, which may still keep a late copy out.
+                  ledger.submit(new Command.Abort(round.command.record().id()));
+                  unknown(cause.getMessage());
                 } else {
                   settle(round, cause);
                 }
@@ -388,15 +408,22 @@ public final class Committer {
       ledger
           .submit(new Command.Abort(round.command.record().id()))
           .whenComplete(
-              (outcome, _) -> {
+              (outcome, failure) -> {
                 if (outcome instanceof Outcome.Committed
                     || (outcome instanceof Outcome.Refused refused
                         && refused.reason() == Outcome.Reason.ABORTED)) {
                   conclude(round, outcome);
-                } else {
+                } else if (failure == null
+                    || !offersAgain(reason(failure), () -> settle(round, cause))) {
                   unknown(cause.getMessage());
                 }
               });
+    }
+
+    private static Throwable reason(Throwable failure) {
+      return HindsightException.of(failure).getCause() instanceof NoMajority lacking
+          ? lacking
+          : failure;
     }
 
     private void conclude(Round round, Outcome outcome) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,10 +19,11 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Laggards {
   private static final long LEAST_PATIENCE_MILLIS = 4;
-  private static final long MOST_PATIENCE_MILLIS = 250;
+  static final long MOST_PATIENCE_MILLIS = 250;
 
   private final UsualTime stagingTime = new UsualTime(TimeUnit.MILLISECONDS.toNanos(4));
   private final Map<String, Long> lastLapse = new ConcurrentHashMap<>();
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final AtomicLong lapses = new AtomicLong();
 
   void staged(long millis) {
@@ -37,6 +39,20 @@ final class Laggards {
 
   void note(String node) {
     lastLapse.put(node, lapses.incrementAndGet());
+  }
+
+  /** Notes a node for which a load has waited in vain. */
+  void fellSilent(String node) {
+    silent.add(node);
+    note(node);
+  }
+
+  void answered(String node) {
+    silent.remove(node);
+  }
+
+  boolean isSilent(String node) {
+    return silent.contains(node);
   }
 
   /** A shard's voters, those that have gone longest without a lapse first. */

@@ -34,7 +34,7 @@ final class LoadWorkshop implements AutoCloseable {
   private final ExecutorService builders;
   private final ExecutorService waiters =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
-  private final Semaphore runSlots;
+  private final int runsPerLoad;
   private final Set<BulkLoad> loads = new HashSet<>();
 
   LoadWorkshop(Network network, Path scratch) {
@@ -49,7 +49,7 @@ final class LoadWorkshop implements AutoCloseable {
     builders =
         Executors.newFixedThreadPool(
             threads, Thread.ofPlatform().daemon().name("segment-builder-", 0).factory());
-    runSlots = new Semaphore(2 * threads, true);
+    runsPerLoad = 2 * threads;
     try {
       for (Path left : Folders.list(Files.createDirectories(scratch))) {
         if (left.getFileName().toString().startsWith(FILE_PREFIX)) {
@@ -88,10 +88,15 @@ final class LoadWorkshop implements AutoCloseable {
     loads.remove(load);
   }
 
+  /** Each load has its own, so one that waits for a store holds up no other. */
+  Semaphore runSlots() {
+    return new Semaphore(runsPerLoad, true);
+  }
+
   /**
    * Builds on a builder's thread, then ships on another. Blocks while too many runs are unshipped.
    */
-  <T> CompletableFuture<Void> process(Supplier<T> build, Consumer<T> ship) {
+  <T> CompletableFuture<Void> process(Semaphore runSlots, Supplier<T> build, Consumer<T> ship) {
     runSlots.acquireUninterruptibly();
     return CompletableFuture.supplyAsync(build, builders)
         .thenAcceptAsync(ship, waiters)

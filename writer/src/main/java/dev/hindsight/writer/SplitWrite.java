@@ -223,6 +223,12 @@ final class SplitWrite {
 
   /** Adds segments that were built for a shard under an earlier catalog. */
   void addSegments(int shardId, boolean deleting, List<SegmentFile> files) {
+    Draft draft = draft(unsplit(layout, shardId));
+    (deleting ? draft.subtracted : draft.added).addAll(files);
+  }
+
+  /** A shard for which a load has built segments. */
+  static Shard unsplit(Layout layout, int shardId) {
     Shard shard = layout.shard(shardId);
     if (shard.retired()) {
       throw new HindsightException(
@@ -230,8 +236,7 @@ final class SplitWrite {
           "a shard of store %s was split during the load; load again"
               .formatted(layout.store(shard.store()).name()));
     }
-    Draft draft = draft(shard);
-    (deleting ? draft.subtracted : draft.added).addAll(files);
+    return shard;
   }
 
   /** Has every shard of a store keep its state before this write, so that it can be rolled back. */

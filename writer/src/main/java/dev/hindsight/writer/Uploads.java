@@ -14,7 +14,8 @@ import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,18 +24,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sends one load's segments to replicas. It waits only for a majority of a shard's voters; a
  * replica that misses a file fetches it from a peer later.
+ *
+ * <p>A shard may move to other nodes meanwhile, and those get no files from the old ones. So files
+ * stay here until the load ends, to be sent again, as long as they take at most half of the room.
  */
 final class Uploads {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
 
+  /** How long a store has to regain its majority. */
+  static final long PATIENCE_MILLIS = 60_000;
+
   private static final long CHUNK_MILLIS = 30_000;
-  private static final long PATIENCE_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 200;
 
   /** A node with this many files on their way is behind, and gets no more for now. */
@@ -43,40 +50,107 @@ final class Uploads {
   /** A replica that lags has a chunk of each such file in its heap. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** The newest layout that the process knows. */
+  interface Layouts {
+    Layout layout();
+
+    /** Has it brought up to date, without waiting. */
+    default void refreshLayout() {}
+  }
+
+  private record Segment(int shard, SegmentFile file, Path path, Set<String> holders) {}
+
+  private record Transfer(Segment segment, String node, CompletableFuture<?> end) {}
+
   private final Network network;
   private final Executor threads;
-  private final Layout layout;
+  private final Layouts layouts;
+  private final Laggards laggards;
   private final long load;
   private final AtomicInteger files = new AtomicInteger();
   private final Map<String, AtomicInteger> filesByNode = new ConcurrentHashMap<>();
-  private final Set<Shard> shards = ConcurrentHashMap.newKeySet();
-  private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> shards = ConcurrentHashMap.newKeySet();
+  private final Set<Transfer> unfinished = ConcurrentHashMap.newKeySet();
+  private final Deque<Segment> kept = new ArrayDeque<>();
+  private long keptBytes;
   private volatile long endMillis = Long.MAX_VALUE;
   private volatile boolean stopped;
 
-  Uploads(Network network, Executor threads, Layout layout, long load) {
+  Uploads(Network network, Executor threads, Layouts layouts, Laggards laggards, long load) {
     this.network = network;
     this.threads = threads;
-    this.layout = layout;
+    this.layouts = layouts;
+    this.laggards = laggards;
     this.load = load;
   }
 
-  /** Blocks until a majority holds the file, which is deleted once all have been served. */
-  SegmentFile send(Shard shard, Path path) {
-    SegmentFile file = describe(files.getAndIncrement(), path);
+  /** Blocks until a majority of the shard's voters holds the file. */
+  SegmentFile send(int shard, Path path) {
+    Segment segment =
+        new Segment(
+            shard, describe(files.getAndIncrement(), path), path, ConcurrentHashMap.newKeySet());
     shards.add(shard);
+    place(segment);
+    keep(segment);
+    return segment.file;
+  }
+
+  /** Sends again what the voters of a shard that has moved do not hold. It blocks. */
+  void followMoves() {
+    List<Segment> segments;
+    synchronized (this) {
+      segments = List.copyOf(kept);
+    }
+    segments.forEach(this::place);
+  }
+
+  private synchronized void keep(Segment segment) {
+    kept.add(segment);
+    keptBytes += segment.file.length();
+    long room = segment.path.toFile().getUsableSpace();
+    while (keptBytes > room) {
+      Segment oldest = kept.remove();
+      keptBytes -= oldest.file.length();
+      room += oldest.file.length();
+      ended(transfer -> transfer.segment.equals(oldest)).thenRun(() -> delete(oldest.path));
+    }
+  }
+
+  private void place(Segment segment) {
+    while (true) {
+      Layout layout = layouts.layout();
+      Shard shard = SplitWrite.unsplit(layout, segment.shard);
+      if (isHeld(segment, shard)) {
+        return;
+      }
+      try {
+        Fiber.await(offer(segment, layout, shard));
+      } catch (HindsightException failure) {
+        if (stopped || !hasMoved(shard)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static boolean isHeld(Segment segment, Shard shard) {
+    return shard.voters().stream().filter(segment.holders::contains).count() >= shard.majority();
+  }
+
+  private boolean hasMoved(Shard shard) {
+    Shard now = layouts.layout().shard(shard.id());
+    return now.retired() || !now.voters().equals(shard.voters());
+  }
+
+  private CompletableFuture<Void> offer(Segment segment, Layout layout, Shard shard) {
     CompletableFuture<Void> majority = new CompletableFuture<>();
-    AtomicInteger holding = new AtomicInteger();
     AtomicInteger hopeful = new AtomicInteger(shard.voters().size());
-    List<CompletableFuture<?>> transfers = new ArrayList<>();
     for (String node : shard.nodes()) {
-      CompletableFuture<Void> transfer =
-          CompletableFuture.runAsync(() -> insist(node, shard, file, path, majority), threads);
-      transfers.add(transfer);
+      CompletableFuture<Void> end = transferOf(segment, node, shard, majority);
       if (shard.voters().contains(node)) {
-        transfer.whenComplete(
+        end.whenComplete(
             (_, failure) -> {
-              if (failure == null && holding.incrementAndGet() == shard.majority()) {
+              if (isHeld(segment, shard)) {
                 majority.complete(null);
               } else if (failure != null && hopeful.decrementAndGet() < shard.majority()) {
                 majority.completeExceptionally(
@@ -87,12 +161,19 @@ final class Uploads {
             });
       }
     }
-    CompletableFuture<?> all = CompletableFuture.allOf(transfers.toArray(CompletableFuture[]::new));
-    unfinished.removeIf(CompletableFuture::isDone);
-    unfinished.add(all);
-    all.whenComplete((_, _) -> delete(path));
-    Fiber.await(majority);
-    return file;
+    return majority;
+  }
+
+  private CompletableFuture<Void> transferOf(
+      Segment segment, String node, Shard shard, CompletableFuture<Void> majority) {
+    // A node takes a file from one sender at a time.
+    CompletableFuture<Void> end =
+        ended(earlier -> earlier.segment.equals(segment) && earlier.node.equals(node))
+            .thenRunAsync(() -> insist(node, shard, segment, majority), threads);
+    Transfer transfer = new Transfer(segment, node, end);
+    unfinished.add(transfer);
+    end.whenComplete((_, _) -> unfinished.remove(transfer));
+    return end;
   }
 
   private SegmentFile describe(int number, Path path) {
@@ -107,21 +188,26 @@ final class Uploads {
     }
   }
 
-  private void insist(
-      String node, Shard shard, SegmentFile file, Path path, CompletableFuture<Void> majority) {
-    long deadlineMillis = Timers.SYSTEM.nowMillis() + PATIENCE_MILLIS;
-    while (true) {
+  private void insist(String node, Shard shard, Segment segment, CompletableFuture<Void> majority) {
+    long deadlineMillis = Long.MAX_VALUE;
+    while (!segment.holders.contains(node)) {
+      long beganMillis = Timers.SYSTEM.nowMillis();
       try {
-        transfer(node, shard, file, path);
-        return;
+        transfer(node, shard, segment.file, segment.path, majority);
+        segment.holders.add(node);
       } catch (HindsightException failure) {
         if (failure.code() == ErrorCode.NOT_READY) {
           // It may have been damaged here, since it was first read.
-          describe(file.number(), path);
+          describe(segment.file.number(), segment.path);
         }
+        long nowMillis = Timers.SYSTEM.nowMillis();
+        long failingSinceMillis = Math.max(beganMillis, nowMillis - CHUNK_MILLIS);
+        deadlineMillis = Math.min(deadlineMillis, failingSinceMillis + PATIENCE_MILLIS);
+        layouts.refreshLayout();
         if (stopped
             || majority.isDone()
-            || Timers.SYSTEM.nowMillis() > Math.min(deadlineMillis, endMillis)) {
+            || hasMoved(shard)
+            || nowMillis > Math.min(deadlineMillis, endMillis)) {
           throw failure;
         }
         Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
@@ -131,7 +217,9 @@ final class Uploads {
     }
   }
 
-  private void transfer(String node, Shard shard, SegmentFile file, Path path) throws IOException {
+  private void transfer(
+      String node, Shard shard, SegmentFile file, Path path, CompletableFuture<Void> majority)
+      throws IOException {
     AtomicInteger underWay = filesByNode.computeIfAbsent(node, _ -> new AtomicInteger());
     try {
       if (underWay.incrementAndGet() > MAX_FILES_PER_NODE) {
@@ -144,24 +232,60 @@ final class Uploads {
         var request =
             new ReplicaRequest.Upload(
                 file, offset, SegmentFile.readChunk(path, offset, CHUNK_BYTES));
-        Fiber.await(network.call(node, Service.REPLICA, request.encode(shard.id()), CHUNK_MILLIS));
+        CompletableFuture<Void> reply =
+            network
+                .call(node, Service.REPLICA, request.encode(shard.id()), CHUNK_MILLIS)
+                .thenRun(() -> laggards.answered(node));
+        if (laggards.isSilent(node)) {
+          // Waiting for it would keep the load's threads and place long after its commit.
+          Fiber.await(CompletableFuture.anyOf(reply, majority));
+          if (!reply.isDone()) {
+            throw new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is silent");
+          }
+        }
+        Fiber.await(reply);
       }
     } finally {
       underWay.decrementAndGet();
     }
   }
 
+  /**
+   * Gives the other voters a moment, since one that has all files by the commit applies it without
+   * delay. One that lets it pass is not waited for again until it has answered.
+   */
+  void awaitStragglers() {
+    Layout layout = layouts.layout();
+    Predicate<Transfer> awaited =
+        transfer ->
+            layout.shard(transfer.segment.shard).voters().contains(transfer.node)
+                && !laggards.isSilent(transfer.node);
+    ended(awaited)
+        .completeOnTimeout(null, Laggards.MOST_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+    unfinished.stream().map(Transfer::node).forEach(laggards::fellSilent);
+  }
+
   /** Completes when every transfer so far has ended, well or not. */
   CompletableFuture<Void> settled() {
-    return CompletableFuture.allOf(unfinished.toArray(CompletableFuture[]::new))
+    return ended(_ -> true);
+  }
+
+  private CompletableFuture<Void> ended(Predicate<Transfer> which) {
+    return CompletableFuture.allOf(
+            unfinished.stream().filter(which).map(Transfer::end).toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null);
   }
 
   /** Tells the replicas whether to keep the files that no write refers to yet. */
   void tell(boolean running) {
-    for (Shard shard : shards) {
-      byte[] request = new ReplicaRequest.LoadState(load, running).encode(shard.id());
-      shard.nodes().forEach(node -> network.tell(node, Service.REPLICA, request));
+    for (int shard : shards) {
+      byte[] request = new ReplicaRequest.LoadState(load, running).encode(shard);
+      layouts
+          .layout()
+          .shard(shard)
+          .nodes()
+          .forEach(node -> network.tell(node, Service.REPLICA, request));
     }
   }
 

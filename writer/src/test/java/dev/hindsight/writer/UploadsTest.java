@@ -60,7 +60,7 @@ class UploadsTest {
   }
 
   private static SegmentFile send(Path file, Voter voter) {
-    return new Uploads(voter, Runnable::run, LAYOUT, 1).send(LAYOUT.shard(0), file);
+    return new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), 1).send(0, file);
   }
 
   private static void assertBlamesTheGateway(Path file, Voter voter) {

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
@@ -51,6 +52,9 @@ final class SmallCluster implements AutoCloseable {
 
   /** What gateways are told of the one node. */
   volatile boolean hubIsReady = true;
+
+  /** How later gateways reach the ledger. */
+  UnaryOperator<Network> toLedger = UnaryOperator.identity();
 
   private final ArrayDeque<AutoCloseable> parts = new ArrayDeque<>();
   private final Path folder;
@@ -157,7 +161,7 @@ final class SmallCluster implements AutoCloseable {
             Gateway.start(
                 settings,
                 network,
-                keep(RemoteLedger.connect(network, HUB)),
+                keep(RemoteLedger.connect(toLedger.apply(network), HUB)),
                 HUB,
                 all,
                 new OnlyHub()));

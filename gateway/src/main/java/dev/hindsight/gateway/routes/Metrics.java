@@ -162,9 +162,10 @@ public final class Metrics {
     }
   }
 
-  private static void addCluster(PrometheusRegistry registry, Readiness.Survey survey) {
+  private void addCluster(PrometheusRegistry registry, Readiness.Survey survey) {
     Catalog catalog = survey.catalog();
-    gauge(registry, "ready", "Whether /ready succeeds.").set(survey.problem() == null ? 1 : 0);
+    gauge(registry, "ready", "Whether /ready succeeds.")
+        .set(readiness.problem(survey) == null ? 1 : 0);
     gauge(registry, "ledger_up", "Whether the ledger answers.").set(catalog == null ? 0 : 1);
     if (catalog != null) {
       gauge(registry, "version", "The newest committed version.").set((double) catalog.version());

@@ -88,8 +88,8 @@ public final class Probes {
             .toList();
     // Until it has a catalog, it cannot tell whether it needs to warm up.
     checkWarm();
-    String problem = survey.problem();
-    if (problem != null && !(any && survey.servesAny())) {
+    String problem = any && survey.servesAny() ? null : readiness.problem(survey);
+    if (problem != null) {
       String detail = problem + (down.isEmpty() ? "" : "; not ready: " + String.join(", ", down));
       throw new HindsightException(
           ErrorCode.NOT_READY, readsEverything(exchange, survey) ? detail : "not ready");

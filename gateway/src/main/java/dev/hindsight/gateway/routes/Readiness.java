@@ -116,6 +116,16 @@ public final class Readiness {
     return round;
   }
 
+  /**
+   * Why some write or query would fail, or null. Queries need no leader, so a survey seeks none.
+   */
+  @Nullable String problem(Survey survey) {
+    String problem = survey.problem();
+    return problem != null || Fiber.await(ledger.takesCommands())
+        ? problem
+        : "the ledger takes no writes: no leader can be reached";
+  }
+
   /** A round that is under way may have begun before a write that the caller knows of. */
   private Survey surveyFrom(long version) {
     Survey shared = Fiber.await(survey());

@@ -14,6 +14,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Lease;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
 import java.util.Base64;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * time is up. Only progress rests on this: the ledger checks the update like any other.
  */
 final class RightOfWay implements AutoCloseable {
-  private static final String SETTING = "right-of-way";
   private static final int MOST_ENTRIES = 256;
   private static final int MOST_COMPARED_QUADS = 1024;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -40,20 +40,17 @@ final class RightOfWay implements AutoCloseable {
   private static final long SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
   private static final int ATTEMPTS_COVERED = 3;
-  private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Its time runs from when this process first saw it, so no clocks need agree. */
   private record Claim(
       long owner, long endNanos, boolean graphNames, Predicate<CommitRecord> overlap) {
     static Claim parse(String value) {
       Decoder in = new Decoder(Base64.getDecoder().decode(value));
-      in.fixed(); // It tells one claim of an owner from the next.
-      long owner = in.fixed();
-      long endNanos = System.nanoTime() + in.number();
+      Lease lease = Lease.decode(in);
       ReadSet reads = ReadSet.decode(in);
       return new Claim(
-          owner,
-          endNanos,
+          lease.owner(),
+          System.nanoTime() + lease.nanos(),
           reads.entries().contains(ReadSet.GRAPH_NAMES) || reads.listedStores().length > 0,
           reads.overlap());
     }
@@ -95,7 +92,7 @@ final class RightOfWay implements AutoCloseable {
   }
 
   private static @Nullable Claim current(Catalog catalog) {
-    String value = catalog.settings().get(SETTING);
+    String value = catalog.settings().get(Lease.SETTING);
     Claim claim = value == null ? null : SEEN.get(value);
     return claim != null && System.nanoTime() - claim.endNanos < 0 ? claim : null;
   }
@@ -123,10 +120,8 @@ final class RightOfWay implements AutoCloseable {
       return;
     }
     Encoder out =
-        new Encoder()
-            .fixed(catalog.version())
-            .fixed(owner)
-            .number(Math.min(LONGEST_NANOS, 2 * SPREAD_NANOS + ATTEMPTS_COVERED * attemptNanos));
+        new Lease(catalog.version(), owner, 2 * SPREAD_NANOS + ATTEMPTS_COVERED * attemptNanos)
+            .encode();
     new ReadSet(0, few(reads.entries()), reads.stores()).encode(out);
     claimed = true;
     call.exchange().await(set(catalog, Base64.getEncoder().encodeToString(out.toBytes())));
@@ -139,7 +134,7 @@ final class RightOfWay implements AutoCloseable {
    */
   private boolean isBetterOffTrying() {
     Claim other = current(call.catalog());
-    return call.timeoutNanos() < LONGEST_NANOS
+    return call.timeoutNanos() < Lease.LONGEST_NANOS
         && (call.backend().admission().isStrained()
             || (other != null
                 && other.owner != owner
@@ -164,7 +159,7 @@ final class RightOfWay implements AutoCloseable {
     WriteId id = new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0);
     return call.backend()
         .ledger()
-        .submit(new Command.Amend(id, new Change.Setting(SETTING, value)))
+        .submit(new Command.Amend(id, new Change.Setting(Lease.SETTING, value)))
         .handle((_, _) -> true);
   }
 
@@ -177,7 +172,7 @@ final class RightOfWay implements AutoCloseable {
           .snapshot()
           .thenAccept(
               catalog -> {
-                String value = catalog.settings().get(SETTING);
+                String value = catalog.settings().get(Lease.SETTING);
                 if (value != null && SEEN.get(value).owner == owner) {
                   set(catalog, "");
                 }

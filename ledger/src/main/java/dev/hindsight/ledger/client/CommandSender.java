@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,14 @@ public final class CommandSender {
   private static final int OVERDUE_TICKS = 3;
   private static final int LOST_TICKS = 20;
 
-  /** After so long on another route, it looks for its first relay again. */
+  /** A command that has waited so long has the majority checked, which takes two seconds more. */
+  private static final int DOUBT_TICKS = 30;
+
+  private static final int PROBE_TICKS = 50;
+
+  /**
+   * After so long on another route, it looks for its first relay, or for the leader itself, again.
+   */
   private static final long RETURN_MICROS = 5_000_000;
 
   /** So long it goes on searching with nothing to send, after it was asked whether it is lost. */
@@ -64,6 +73,8 @@ public final class CommandSender {
     }
   }
 
+  private record Probe(long lastTick, CompletableFuture<Boolean> found) {}
+
   private record Bunch(long number, CommandTarget route, List<Parcel> parcels, long sentTick) {}
 
   private final Network network;
@@ -77,6 +88,9 @@ public final class CommandSender {
   private final Deque<Parcel> byAge = new ArrayDeque<>();
   private final Deque<Parcel> queue = new ArrayDeque<>();
   private final Map<Long, Bunch> open = new LinkedHashMap<>();
+  private final Deque<Probe> probes = new ArrayDeque<>();
+  private Supplier<CompletableFuture<?>> majority = () -> CompletableFuture.completedFuture(null);
+  private long doubtTick;
   private @Nullable CommandTarget route;
   private int commands;
   private long bytes;
@@ -111,7 +125,7 @@ public final class CommandSender {
     this.onLeader = onLeader;
     search =
         new RouteSearch(
-            routes, relays, asked -> call(asked, LedgerRequest.SUBMIT.begin()), this::found);
+            routes, relays, asked -> call(asked, asked.begin(LedgerRequest.SUBMIT)), this::found);
     sentMicros = home.nowMicros() - Math.max(gapMicros, PATIENT_GAP_MICROS);
   }
 
@@ -135,6 +149,20 @@ public final class CommandSender {
     keepTicking();
     departSoon();
     return parcel;
+  }
+
+  /** Gives commands up before their limit once this fails as {@code LEDGER_UNREACHABLE}. */
+  void checkMajorityWith(Supplier<CompletableFuture<?>> check) {
+    majority = check;
+  }
+
+  /** Finds out whether a node takes commands now, or within the time of an election. */
+  CompletableFuture<Boolean> probe() {
+    Probe probe = new Probe(ticks + PROBE_TICKS, new CompletableFuture<>());
+    probes.add(probe);
+    keepTicking();
+    search.begin(route == null ? routes.getFirst() : route);
+    return probe.found;
   }
 
   /** Whether it has been searching for longer than an election takes. */
@@ -172,10 +200,10 @@ public final class CommandSender {
       return;
     }
     Encoder request =
-        (queue.stream().allMatch(parcel -> parcel.patient)
+        to.begin(
+            queue.stream().allMatch(parcel -> parcel.patient)
                 ? LedgerRequest.SUBMIT_PATIENTLY
-                : LedgerRequest.SUBMIT)
-            .begin();
+                : LedgerRequest.SUBMIT);
     List<Parcel> parcels = new ArrayList<>();
     while (!queue.isEmpty()
         && (parcels.isEmpty()
@@ -219,7 +247,7 @@ public final class CommandSender {
     if (failure != null) {
       failed(bunch, HindsightException.of(failure));
     } else {
-      if (!bunch.route.isRelay()) {
+      if (!bunch.route.isRelay() && !bunch.route.detour()) {
         onLeader.accept(bunch.route.node());
       }
       for (int i = 0; i < outcomes.size(); i++) {
@@ -261,7 +289,7 @@ public final class CommandSender {
     if (release(parcel)) {
       parcel.completeExceptionally(
           parcel.mayBeTaken()
-              ? new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, cause.getMessage())
+              ? new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, cause.getMessage(), cause)
               : cause);
     }
   }
@@ -280,6 +308,9 @@ public final class CommandSender {
       relays.heard();
     }
     route = taker;
+    while (!probes.isEmpty()) {
+      probes.remove().found.complete(true);
+    }
     foundTick = ticks;
     foundMicros = home.nowMicros();
     repeatOverdue();
@@ -305,11 +336,13 @@ public final class CommandSender {
   private void tick() {
     ticks++;
     expire();
+    doubtMajority();
     search.tick();
     repeatOverdue();
     doubtRoute();
     ticking = false;
     if (commands > 0
+        || !probes.isEmpty()
         || (search.isUnderWay()
             && (search.ticksSpent() < OVERDUE_TICKS || ticks < watchedUntilTick))) {
       keepTicking();
@@ -331,6 +364,33 @@ public final class CommandSender {
     }
     byAge.removeIf(Parcel::isDone);
     queue.removeIf(Parcel::isDone);
+    while (!probes.isEmpty() && probes.element().lastTick <= ticks) {
+      probes.remove().found.complete(false);
+    }
+  }
+
+  private void doubtMajority() {
+    long limitTicks = limitMillis / TICK_MILLIS;
+    if (byAge.isEmpty()
+        || ticks < Math.max(doubtTick, byAge.element().lastTick - limitTicks + DOUBT_TICKS)) {
+      return;
+    }
+    doubtTick = ticks + DOUBT_TICKS / 3;
+    List<Parcel> waiting =
+        byAge.stream()
+            .takeWhile(parcel -> parcel.lastTick <= ticks + limitTicks - DOUBT_TICKS * 2 / 3)
+            .toList();
+    majority
+        .get()
+        .whenCompleteAsync(
+            (_, failure) -> {
+              HindsightException cause = failure == null ? null : HindsightException.of(failure);
+              if (cause != null && cause.code() == ErrorCode.LEDGER_UNREACHABLE) {
+                NoMajority lacking = new NoMajority(cause.getMessage());
+                waiting.forEach(parcel -> fail(parcel, lacking));
+              }
+            },
+            home);
   }
 
   private void doubtRoute() {
@@ -344,7 +404,7 @@ public final class CommandSender {
                 bunch.route.equals(to)
                     && ticks - Math.max(bunch.sentTick, foundTick) >= OVERDUE_TICKS)) {
       search.begin(to);
-    } else if (first.isRelay()
+    } else if ((first.isRelay() || to.detour())
         && !to.equals(first)
         && home.nowMicros() - foundMicros > RETURN_MICROS) {
       search.begin(first);

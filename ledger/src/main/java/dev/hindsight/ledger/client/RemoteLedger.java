@@ -41,6 +41,7 @@ public final class RemoteLedger implements LedgerClient {
   private final Snapshots snapshots;
   private final Relays relays;
   private final CommandSenders senders;
+
   private volatile boolean closed;
 
   /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
@@ -92,6 +93,16 @@ public final class RemoteLedger implements LedgerClient {
     return submit(command, true);
   }
 
+  /** A node that has taken no snapshot has no use for the catalog that one brings. */
+  private CompletableFuture<?> checkMajority() {
+    return latest() == null ? CompletableFuture.completedFuture(null) : snapshot();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> takesCommands() {
+    return senders.with(CommandSender::probe);
+  }
+
   private CompletableFuture<Outcome> submit(Command command, boolean patient) {
     byte[] encoded = Codec.command(new Encoder(), command).toBytes();
     if (encoded.length >= Limits.MAX_COMMAND_BYTES) {
@@ -106,7 +117,11 @@ public final class RemoteLedger implements LedgerClient {
       return stopping();
     }
     return senders
-        .with(sender -> sender.send(encoded, patient))
+        .with(
+            sender -> {
+              sender.checkMajorityWith(this::checkMajority);
+              return sender.send(encoded, patient);
+            })
         .thenApply(
             outcome -> {
               if (command instanceof Command.Abort && CommandSender.hasExpired(outcome)) {

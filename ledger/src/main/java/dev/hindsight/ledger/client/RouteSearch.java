@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class RouteSearch {
 
   /** Clients of relays are many, and their relays are searching too. */
   private static final int REST_TICKS_WITH_RELAYS = 5;
+
+  /** A search that ends sooner has mostly waited for an election. */
+  private static final int TICKS_BEFORE_DETOURS = 12;
 
   private final List<CommandTarget> routes;
   private final Relays relays;
@@ -57,13 +61,17 @@ final class RouteSearch {
     searching = true;
     lap.clear();
     lap.add(first);
-    routes.stream().filter(route -> !route.equals(first)).forEach(lap::add);
+    usable().filter(route -> !route.equals(first)).forEach(lap::add);
     newest = null;
     ticksToStep = 1;
     if (!beganInThisTick) {
       beganInThisTick = true;
       step();
     }
+  }
+
+  private Stream<CommandTarget> usable() {
+    return routes.stream().filter(route -> !route.detour() || ticksSpent >= TICKS_BEFORE_DETOURS);
   }
 
   void end() {
@@ -104,7 +112,7 @@ final class RouteSearch {
     CommandTarget route = lap.poll();
     newest = route;
     if (route == null) {
-      lap.addAll(routes);
+      usable().forEach(lap::add);
       ticksToStep = restTicks;
       return;
     }

@@ -135,6 +135,12 @@ public final class LedgerServer implements AutoCloseable {
     return current != null && current.isReady();
   }
 
+  /** Whether it also leads or follows a leader, and can write its log. */
+  public boolean isServing() {
+    Member current = member;
+    return current != null && current.isServing();
+  }
+
   /**
    * "leader", "follower", "starting", "without a leader", "falling behind", or what it is waiting
    * for.

@@ -97,6 +97,8 @@ final class Member implements AutoCloseable {
   private final RaftReceiver receiver;
   private final Proposer proposer;
   private final LeaderWatch watch;
+  private final RaftVigil vigil;
+  private final LeaseExpiry lease = new LeaseExpiry();
   private final RollCall rollCall;
   private volatile boolean damaged;
   private volatile boolean trusted;
@@ -161,10 +163,11 @@ final class Member implements AutoCloseable {
       server.close();
       throw failure;
     }
-    receiver = new RaftReceiver(server, folder, gate, this::status);
+    receiver = new RaftReceiver(server, machine, folder, gate, this::status);
     proposer = new Proposer(raft, members, machine, courier, notary);
     watch = new LeaderWatch(raft, members, gate, receiver);
     sender.follow(watch);
+    vigil = new RaftVigil(raft, machine);
   }
 
   /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */
@@ -190,6 +193,7 @@ final class Member implements AutoCloseable {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
       case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == LedgerRequest.SUBMIT_PATIENTLY);
+      case PASS_ON -> Forwarding.toLeader(members, raft.getInfo().getLeaderId(), request);
       case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
       default -> receiver.handle(kind, in);
     };
@@ -257,6 +261,7 @@ final class Member implements AutoCloseable {
 
   /** One whose log has failed goes on answering readers for as long as it could not start again. */
   boolean isAlive() throws IOException {
+    vigil.check();
     return hasFailed() ? !folder.isWritable() : raft.getInfo().isAlive();
   }
 
@@ -270,6 +275,10 @@ final class Member implements AutoCloseable {
 
   boolean isReady() {
     return trusted && unconfirmed == null && !lostCommits && machine.objector().isEmpty();
+  }
+
+  boolean isServing() {
+    return isReady() && !cutOff && !hasFailed();
   }
 
   String state() {
@@ -438,6 +447,10 @@ final class Member implements AutoCloseable {
       notary.catchUp();
       doubts.callWaivedStores();
     }
+    lease
+        .due(machine.catalog(), nowNanos)
+        .filter(_ -> isReady() && raft.getInfo().isLeaderReady())
+        .ifPresent(this::deliver);
     if (nowNanos - tickedNanos > TICK_NANOS
         && raft.getInfo().isLeaderReady()
         && machine.read(LedgerState::floor) < machine.catalog().version()) {
@@ -449,6 +462,7 @@ final class Member implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    vigil.close();
     watch.close();
     proposer.close();
     receiver.close();

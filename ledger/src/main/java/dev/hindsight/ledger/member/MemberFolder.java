@@ -17,14 +17,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -114,17 +111,15 @@ final class MemberFolder implements AutoCloseable {
   synchronized Path raft() throws IOException {
     logFolders = List.of();
     syncedNames = List.of();
+    RaftFiles.requireAccess(Files.createDirectories(raft));
     rewriteOpenLog();
     for (Path file : find("raft-meta\\.conf|.*\\.md5|snapshot\\..*\\.tmp")) {
       Files.delete(file);
     }
     dropTransfers();
-    List<Path> snapshots = new ArrayList<>(find("snapshot\\.\\d+_\\d+"));
-    snapshots.sort(
-        Comparator.comparing(
-            file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())));
-    while (snapshots.size() > RaftSettings.KEPT_SNAPSHOTS) {
-      Files.delete(snapshots.removeFirst());
+    for (Path current : find("current")) {
+      RaftFiles.dropOldSnapshots(current.resolveSibling("sm"));
+      RaftFiles.mend(current);
     }
     return raft;
   }
@@ -233,6 +228,10 @@ final class MemberFolder implements AutoCloseable {
   static void writeSnapshot(Path file, LedgerState state) throws IOException {
     // Ratis' own atomic stream would put the file in place even after a failed write.
     SNAPSHOT.write(file, state::encode);
+  }
+
+  static void checkSnapshot(Path file) throws IOException {
+    SNAPSHOT.read(file);
   }
 
   static LedgerState readSnapshot(Path file) throws IOException {

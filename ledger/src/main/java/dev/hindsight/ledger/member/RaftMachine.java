@@ -33,6 +33,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -42,16 +43,26 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
  * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
  */
 final class RaftMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMachine.class);
+
   /** After a failed snapshot Ratis asks again with every entry, and each try holds up writes. */
   private static final long SNAPSHOT_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final SimpleStateMachineStorage storage =
+      new SimpleStateMachineStorage() {
+        @Override
+        public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+          RaftFiles.dropOldSnapshots(requireNonNull(getSnapshotFile(0, 0).toPath().getParent()));
+        }
+      };
   private final Feed feed = new Feed();
   private final Object lock = new Object();
   private volatile LedgerState state = new LedgerState(Layout.EMPTY);
@@ -110,7 +121,7 @@ final class RaftMachine extends BaseStateMachine {
 
   /** Ratis pauses the machine before it puts a leader's snapshot in place. */
   @Override
-  public void pause() {
+  public synchronized void pause() {
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
       getLifeCycle().transition(LifeCycle.State.PAUSED);
     }
@@ -121,7 +132,7 @@ final class RaftMachine extends BaseStateMachine {
     load();
   }
 
-  private void load() throws IOException {
+  private synchronized void load() throws IOException {
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       Path file = snapshot.getFile().getPath();
@@ -129,7 +140,11 @@ final class RaftMachine extends BaseStateMachine {
       // Ratis does not sync a snapshot that it has received.
       Folders.sync(file);
       Folders.sync(requireNonNull(file.getParent()));
-      latestSnapshot = snapshot;
+      // With a digest from now, a follower refuses the file if it is damaged later.
+      latestSnapshot =
+          new SingleFileSnapshotInfo(
+              new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
+              snapshot.getTermIndex());
       setLastAppliedTermIndex(snapshot.getTermIndex());
       publish();
     }
@@ -137,7 +152,7 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     syncNamesIfLeading(transaction);
     LogEntryProto entry = transaction.getLogEntry();
     List<Command> commands =
@@ -194,10 +209,26 @@ final class RaftMachine extends BaseStateMachine {
     onAdvance.run();
   }
 
-  /** On the applying thread, so it takes no lock and holds up no reader. */
+  /** Whether Ratis has put a leader's snapshot in place, and has yet to load it. */
+  boolean isPaused() {
+    return getLifeCycleState() != LifeCycle.State.RUNNING;
+  }
+
+  /** Ratis would offer a damaged snapshot for ever. */
+  void mendSnapshot() throws IOException {
+    SnapshotInfo snapshot = requireNonNull(latestSnapshot);
+    try {
+      MemberFolder.checkSnapshot(snapshot.getFiles().getFirst().getPath());
+    } catch (IOException damaged) {
+      LOG.warn("The ledger's snapshot is written anew: {}", damaged.toString());
+      takeSnapshot();
+    }
+  }
+
+  /** It holds up applying, and no reader. */
   @Override
-  public long takeSnapshot() throws IOException {
-    if (System.nanoTime() - restUntilNanos < 0) {
+  public synchronized long takeSnapshot() throws IOException {
+    if (System.nanoTime() - restUntilNanos < 0 || isPaused()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     try {
@@ -213,9 +244,8 @@ final class RaftMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     MemberFolder.writeSnapshot(file.toPath(), state);
     latestSnapshot =
-        storage.updateLatestSnapshot(
-            new SingleFileSnapshotInfo(
-                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);
     return last.getIndex();
   }
 

@@ -22,6 +22,7 @@ public final class RaftOverWire implements RpcType {
   @Override
   public RpcFactory newFactory(Parameters parameters) {
     RaftSender sender = parameters.getNonNull(SENDER, RaftSender.class);
+    ReadableLog log = new ReadableLog();
     return new ServerFactory() {
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
@@ -32,7 +33,7 @@ public final class RaftOverWire implements RpcType {
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         sender.leads(state, follower);
-        return ServerFactory.super.newLogAppender(server, state, follower);
+        return ServerFactory.super.newLogAppender(log.in(server), state, follower);
       }
 
       @Override

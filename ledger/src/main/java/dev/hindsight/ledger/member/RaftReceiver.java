@@ -9,9 +9,12 @@ import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.MemberStatus.LogEnd;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -29,9 +32,12 @@ import org.apache.ratis.server.RaftServer;
  * status reflects every append that was acknowledged before it, and a fence stops every later one.
  */
 final class RaftReceiver implements AutoCloseable {
+  private static final long POLL_MILLIS = 100;
+
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-raft").daemon().factory());
   private final RaftServer raft;
+  private final RaftMachine machine;
   private final MemberFolder folder;
   private final StartGate gate;
   private final Supplier<MemberStatus> status;
@@ -40,7 +46,12 @@ final class RaftReceiver implements AutoCloseable {
   private volatile long appendedMillis = LeaderWatch.nowMillis();
 
   RaftReceiver(
-      RaftServer raft, MemberFolder folder, StartGate gate, Supplier<MemberStatus> status) {
+      RaftServer raft,
+      RaftMachine machine,
+      MemberFolder folder,
+      StartGate gate,
+      Supplier<MemberStatus> status) {
+    this.machine = machine;
     this.raft = raft;
     this.folder = folder;
     this.gate = gate;
@@ -139,7 +150,7 @@ final class RaftReceiver implements AutoCloseable {
           .setTerm(lowest)
           .build();
     }
-    AppendEntriesReplyProto reply = raft.appendEntries(request);
+    AppendEntriesReplyProto reply = awaitSync(raft.appendEntriesAsync(request));
     if (request.getEntriesCount() > 0) {
       try {
         folder.syncNames();
@@ -151,9 +162,28 @@ final class RaftReceiver implements AutoCloseable {
     return reply;
   }
 
+  /** If a sync fails, Ratis tells only the last of the entries that wait for it. */
+  private <T> T awaitSync(CompletableFuture<T> reply) throws IOException {
+    while (true) {
+      try {
+        return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException notYet) {
+        if (gate.stage() == StartGate.Stage.FAILED || thread.isShutdown()) {
+          throw new IOException("its log has failed or is closed", notYet);
+        }
+      } catch (ExecutionException | InterruptedException failure) {
+        throw new IOException(failure);
+      }
+    }
+  }
+
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
       throws IOException {
     long lowest = lowestLeaderTerm();
+    if (machine.isPaused()) {
+      // Ratis would take the end of that for the end of loading this one too.
+      throw notReady("it is loading another snapshot");
+    }
     if (request.getSnapshotChunk().getRequestIndex() == 0
         && request.getLeaderTerm() >= Math.max(lowest, status.get().term())) {
       folder.dropTransfers();

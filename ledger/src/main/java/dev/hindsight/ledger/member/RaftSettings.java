@@ -17,8 +17,7 @@ final class RaftSettings {
 
   static final int KEPT_SNAPSHOTS = 2;
 
-  private static final int MAX_ENTRY_BYTES =
-      Limits.MAX_COMMAND_BYTES + Limits.BATCH_BYTES + (64 << 10);
+  static final int MAX_ENTRY_BYTES = Limits.MAX_COMMAND_BYTES + Limits.BATCH_BYTES + (64 << 10);
 
   private RaftSettings() {}
 
@@ -42,9 +41,6 @@ final class RaftSettings {
 
     // Commit markers would double the syncs. The gate does their job of guarding an empty disk.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(settings, false);
-    // A torn or damaged tail is cut off. That is a rollback, which every start allows for.
-    RaftServerConfigKeys.Log.setCorruptionPolicy(
-        settings, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
     // Appends arrive one at a time, so putting them in order is a needless change of thread.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(settings, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(

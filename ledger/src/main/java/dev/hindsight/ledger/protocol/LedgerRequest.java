@@ -37,7 +37,9 @@ public enum LedgerRequest {
   /** A {@link Dossier.Request}. */
   DOSSIER,
   /** A version. Gives the idempotency keys up to it. */
-  KEYS;
+  KEYS,
+  /** A whole {@link #SUBMIT} or {@link #SUBMIT_PATIENTLY}, which any member hands to its leader. */
+  PASS_ON;
 
   private static final LedgerRequest[] ALL = values();
 

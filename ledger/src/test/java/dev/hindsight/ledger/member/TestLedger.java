@@ -42,9 +42,15 @@ public final class TestLedger implements AutoCloseable {
   final AtomicLong roomChecks = new AtomicLong();
 
   private final Path root;
+  private final int entriesPerSnapshot;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
 
   public TestLedger(Path root, int members) {
+    this(root, members, ENTRIES_PER_SNAPSHOT);
+  }
+
+  TestLedger(Path root, int members, int entriesPerSnapshot) {
+    this.entriesPerSnapshot = entriesPerSnapshot;
     this.root = root;
     names = IntStream.range(0, members).mapToObj(i -> "l" + i).toList();
     Network network = networks.start("client");
@@ -72,7 +78,7 @@ public final class TestLedger implements AutoCloseable {
             Writes.LAYOUT,
             Writes.EMPTY_REPLICAS,
             Courier.NONE,
-            ENTRIES_PER_SNAPSHOT,
+            entriesPerSnapshot,
             _ -> {
               roomChecks.incrementAndGet();
               return full.contains(name) ? 0 : Long.MAX_VALUE;
@@ -82,6 +88,10 @@ public final class TestLedger implements AutoCloseable {
   public void stop(String name) {
     networks.stop(name);
     servers.remove(name).close();
+  }
+
+  LedgerServer server(String name) {
+    return servers.get(name);
   }
 
   void awaitReady() {

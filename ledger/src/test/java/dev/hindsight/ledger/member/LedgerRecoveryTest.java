@@ -1,0 +1,171 @@
+package dev.hindsight.ledger.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.protocol.MemberStatus;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults after which Ratis would not go on by itself. A ledger that stays stuck hangs the test. */
+@Timeout(90)
+final class LedgerRecoveryTest {
+  private static final String SNAPSHOT = "snapshot\\.\\d+_\\d+";
+
+  @TempDir Path root;
+
+  @Test
+  void membersThatCouldNotSaveTheirVotesElectALeaderOnceTheyCan() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 3)) {
+      ledger.write(3);
+      List<String> followers = ledger.followers();
+      String leader = ledger.leader();
+      long term = ledger.admin.statuses().getFirst().term();
+      List<Path> drafts =
+          followers.stream()
+              .map(name -> ledger.files(name, "current").getFirst().resolve("raft-meta.tmp"))
+              .toList();
+      for (Path draft : drafts) {
+        Files.createDirectories(draft.resolve("in-the-way"));
+      }
+      ledger.stop(leader);
+      TestLedger.await(() -> ledger.admin.statuses().stream().allMatch(s -> s.term() > term));
+      // Time for the second to stand too.
+      Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(3));
+
+      for (Path draft : drafts) {
+        Folders.delete(draft);
+      }
+
+      awaitCommit(ledger);
+    }
+  }
+
+  @Test
+  void emptiedVoteFilesCostNoLogAndBringNoTermBack() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 3)) {
+      ledger.write(5);
+      long term = ledger.admin.statuses().getFirst().term();
+      ledger.names.forEach(ledger::stop);
+      for (String name : ledger.names) {
+        Files.write(ledger.files(name, "raft-meta").getFirst(), new byte[0]);
+      }
+
+      ledger.names.forEach(ledger::start);
+      ledger.awaitReady();
+
+      assertEquals(5, ledger.written());
+      assertTrue(ledger.admin.statuses().stream().allMatch(status -> status.term() > term));
+    }
+  }
+
+  @Test
+  void aFollowerCatchesUpPastDamageInTheLeadersLog() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 3, 1_000)) {
+      String away = ledger.followers().getFirst();
+      ledger.stop(away);
+      List<String> others = ledger.names.stream().filter(name -> !name.equals(away)).toList();
+      // Each term begins a file, and only the last few stay in memory.
+      for (int term = 0; term < 6; term++) {
+        ledger.write(3);
+        String leader = ledger.leader();
+        ledger.networks.isolate(leader);
+        ledger.awaitState(leader, "without a leader");
+        ledger.networks.heal();
+        awaitCommit(ledger);
+      }
+      for (String name : others) {
+        damage(closedLogs(ledger, name).get(1));
+      }
+
+      ledger.start(away);
+      ledger.awaitReady();
+
+      assertEquals(
+          1, ledger.admin.statuses().stream().map(MemberStatus::version).distinct().count());
+    }
+  }
+
+  @Test
+  void damageToLogThatASnapshotCoversCostsNothing() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
+      for (int life = 0; life < 4; life++) {
+        ledger.write(3);
+        ledger.stop("l0");
+        if (life == 3) {
+          damage(closedLogs(ledger, "l0").get(1));
+        }
+        ledger.start("l0");
+        ledger.awaitReady();
+      }
+
+      assertEquals(12, ledger.written());
+    }
+  }
+
+  @Test
+  void aLeaderWritesItsDamagedSnapshotAnewForAFollowerThatNeedsIt() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 3)) {
+      // A new term closes the first log file, so that it can be purged.
+      String away = ledger.leader();
+      ledger.stop(away);
+      ledger.wipe(away);
+      awaitCommit(ledger);
+      String leader = ledger.leader();
+      while (!ledger.files(leader, "log_0-.*").isEmpty()) {
+        ledger.write(1);
+      }
+      for (Path snapshot : ledger.files(leader, SNAPSHOT)) {
+        damage(snapshot);
+      }
+
+      ledger.start(away);
+      ledger.awaitReady();
+
+      assertFalse(Files.exists(ledger.folder(away).resolve("damaged")));
+    }
+  }
+
+  @Test
+  void aDamagedDigestDoesNotKeepOldSnapshots() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 1)) {
+      ledger.write(TestLedger.ENTRIES_PER_SNAPSHOT + 5);
+      Files.write(ledger.files("l0", ".*\\.md5").getFirst(), new byte[] {'?'});
+
+      ledger.write(3 * TestLedger.ENTRIES_PER_SNAPSHOT);
+
+      assertTrue(ledger.files("l0", SNAPSHOT).size() <= RaftSettings.KEPT_SNAPSHOTS + 1);
+    }
+  }
+
+  private static List<Path> closedLogs(TestLedger ledger, String member) {
+    return ledger.files(member, "log_\\d+-\\d+").stream()
+        .sorted(
+            Comparator.comparingLong(
+                file -> Long.parseLong(file.getFileName().toString().replaceAll(".*-", ""))))
+        .toList();
+  }
+
+  private static void damage(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  static void awaitCommit(TestLedger ledger) {
+    Change marker = new Change.Setting("marker", "here");
+    TestLedger.await(
+        () -> ledger.client.amend(marker).handle((_, failure) -> failure == null).join());
+  }
+}
