@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** Neither header was read.
 - **Fix.** An unknown coding is a 415. So is a charset that disagrees with the encoding read, unless the text is ASCII.
 - **Test.** `DeliveryTest`, `WholeFilesTest.whatTheHeadersSayOfABodyIsHeeded`
-- **Notes.** `LOAD` goes by the syntax's own encoding, since servers name their default charset for any file.
+- **Notes.** `LOAD` goes by the syntax's own encoding, since servers name their default charset for any file. The first fix also refused `Content-Encoding: UTF-8`, which some clients send and a tester tried.

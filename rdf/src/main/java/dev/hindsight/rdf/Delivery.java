@@ -22,7 +22,8 @@ public record Delivery(boolean framed, boolean packed, @Nullable String charset)
    */
   public static Delivery of(
       boolean framed, String mediaType, String coding, @Nullable String charset) {
-    boolean coded = !coding.matches("(?i)(identity)?");
+    // Some clients put their charset there.
+    boolean coded = !coding.matches("(?i)(identity|none|binary|utf-?8|us-ascii)?");
     if (coded && !coding.matches("(?i)(x-)?(gzip|bzip2|xz|zstd)")) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED_MEDIA_TYPE,

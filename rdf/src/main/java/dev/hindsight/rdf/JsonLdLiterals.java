@@ -82,7 +82,7 @@ final class JsonLdLiterals {
     return mantissa + (mantissa.contains(".") ? "E" : ".0E") + exponent(number);
   }
 
-  /** The form of RFC 8785. */
+  /** The form of RFC 8785, but an integer that needs no exponent keeps all its digits. */
   private static String canonical(JsonValue json) {
     return switch (json) {
       case JsonArray array ->
@@ -98,7 +98,9 @@ final class JsonLdLiterals {
         if (Double.isInfinite(given.doubleValue())) {
           throw new IllegalArgumentException(given + " is too large for a JSON literal");
         }
-        BigDecimal number = shortest(given.doubleValue());
+        BigDecimal exact = given.bigDecimalValue().stripTrailingZeros();
+        BigDecimal number =
+            exact.scale() <= 0 && exponent(exact) < LARGE ? exact : shortest(given.doubleValue());
         long exponent = exponent(number);
         yield exponent >= -6 && exponent < LARGE
             ? number.toPlainString()

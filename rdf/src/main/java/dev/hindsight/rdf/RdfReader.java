@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -74,14 +75,19 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
 
   private void readFile(InputStream buffered, Document given, List<? extends QuadSink> sinks)
       throws IOException {
-    try (InputStream unpacked = Compression.undone(CloseShieldInputStream.wrap(buffered))) {
+    InputStream packed = CloseShieldInputStream.wrap(buffered);
+    AtomicInteger members = new AtomicInteger();
+    try (InputStream unpacked = Compression.undone(packed, members::incrementAndGet)) {
       DeclaredCharset declared = new DeclaredCharset(unpacked, given.delivery().charset());
       InputStream plain = new BufferedInputStream(declared, BUFFER_BYTES);
       Document document =
           given.syntax() == Syntax.RDF_XML && isTurtle(plain)
               ? given.as(given.name(), Syntax.TURTLE)
               : given;
+      String problem = declared.problem(readText(plain, document, sinks));
+      boolean hasEnd = !unpacked.equals(packed) && members.get() <= 1;
       if (!document.delivery().framed()
+          && !hasEnd
           && document.syntax() != Syntax.RDF_XML
           && document.syntax() != Syntax.JSON_LD) {
         throw document.failure(
@@ -91,7 +97,6 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
             "its server sends neither a length nor chunks, so a part would pass for the whole;"
                 + " download the file and load that");
       }
-      String problem = declared.problem(readText(plain, document, sinks));
       if (problem != null) {
         throw document.failure(ErrorCode.UNSUPPORTED_MEDIA_TYPE, 0, 0, problem);
       }

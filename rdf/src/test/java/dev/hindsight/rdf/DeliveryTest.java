@@ -7,6 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -33,6 +38,30 @@ class DeliveryTest {
       assertEquals(
           ErrorCode.SERVICE_FAILED, refusal(() -> read(TRIPLE.getBytes(UTF_8), syntax, unframed)));
     }
+  }
+
+  @Test
+  void withoutALengthACompressedFileHasAnEndUnlessMoreMembersMayFollow() throws IOException {
+    Delivery unframed = Delivery.of(false, "", "", null);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(TRIPLE.getBytes(UTF_8));
+    }
+    byte[] member = packed.toByteArray();
+    assertEquals("é", read(member, Syntax.TURTLE, unframed));
+    assertEquals(
+        ErrorCode.BAD_DATA,
+        refusal(() -> read(Arrays.copyOf(member, member.length - 1), Syntax.TURTLE, unframed)));
+    packed.write(member);
+    assertEquals(
+        ErrorCode.SERVICE_FAILED,
+        refusal(() -> read(packed.toByteArray(), Syntax.N_TRIPLES, unframed)));
+  }
+
+  @Test
+  void aCharsetThatIsSentAsTheCodingDoesNoHarm() {
+    assertEquals(
+        "é", read(TRIPLE.getBytes(UTF_8), Syntax.TURTLE, Delivery.of(true, "", "UTF-8", null)));
   }
 
   @Test
