@@ -3,6 +3,7 @@
 import { call, json, token } from "./api.js";
 import { byId, html } from "./dom.js";
 import { show } from "./redraw.js";
+import { carryingUnsettled } from "./updates.js";
 
 const PAUSE_MILLIS = 2000;
 const SILENCE_MILLIS = 3000;
@@ -27,7 +28,7 @@ async function learnGateways() {
 function report(state, kind, detail) {
   Object.assign(byId("health"), { textContent: state, className: `chip ${kind}`, title: detail });
   const others = kind === "bad" ? gateways.filter((url) => url !== location.origin) : [];
-  const links = others.map((url) => [" ", html("a", { href: `${url}/${location.hash}` }, url)]);
+  const links = others.map((url) => [" ", html("a", { href: `${url}/${carryingUnsettled() ?? location.hash}` }, url)]);
   show(byId("outage"), html("span", {}, detail, others.length > 0 && " Other gateways:", links));
   byId("outage").hidden = !detail;
 }

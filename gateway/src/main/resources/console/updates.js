@@ -7,6 +7,7 @@ import { notify } from "./notices.js";
 const DOUBLE_CLICK_MILLIS = 1000;
 const SHOWN_CHARACTERS = 80;
 const UNSETTLED = "unsettled update ";
+const CARRIED = "#unsettled/";
 const ADVICE = "The update may have been applied. Run the same text again on this gateway, as the same user, and it is applied only once.";
 const OTHER_TOKEN =
   "This text was sent with another token, and may have been applied. As another user you would apply it again. Send it?";
@@ -63,7 +64,30 @@ export async function sendUpdate(text, signal) {
   }
 }
 
-for (const entry of Object.keys(localStorage).filter((name) => name.startsWith(UNSETTLED))) {
+const unsettled = () => Object.keys(localStorage).filter((name) => name.startsWith(UNSETTLED));
+
+/** The end of a link that takes the keys to another gateway's page, which has a storage of its own. */
+export function carryingUnsettled() {
+  const entries = unsettled().map((entry) => [entry, localStorage.getItem(entry)]);
+  return entries.length > 0 ? `${CARRIED}${new URLSearchParams(entries)}` : undefined;
+}
+
+function takeCarried() {
+  for (const [entry, json] of new URLSearchParams(location.hash.slice(CARRIED.length))) {
+    try {
+      const { key, sender, text } = JSON.parse(json);
+      if (entry.startsWith(UNSETTLED) && /^[\d-]+$/.test(key) && !localStorage.getItem(entry)) {
+        localStorage.setItem(entry, JSON.stringify({ key, sender, text: String(text) }));
+      }
+    } catch {
+      notify(html("span", {}, "That link is damaged, so an update that it names could apply twice here."));
+    }
+  }
+  history.replaceState(null, "", "#query");
+}
+
+if (location.hash.startsWith(CARRIED)) takeCarried();
+for (const entry of unsettled()) {
   const notice = notify(
     beginning(JSON.parse(localStorage.getItem(entry)).text),
     html("span", {}, `No answer came. ${ADVICE}`),

@@ -9,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
@@ -177,7 +178,13 @@ public final class Fiber extends Continuation {
       }
       Continuation.yield(SCOPE);
     } else {
-      java.util.concurrent.locks.LockSupport.parkNanos(nanos);
+      // A park may end early, as when the thread was woken once too often before.
+      long end = System.nanoTime() + nanos;
+      for (long left = nanos;
+          left > 0 && !Thread.currentThread().isInterrupted();
+          left = end - System.nanoTime()) {
+        LockSupport.parkNanos(left);
+      }
     }
   }
 

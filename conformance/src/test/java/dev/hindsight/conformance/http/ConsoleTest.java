@@ -159,6 +159,20 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void anUnsettledUpdateFollowsTheLinkToAnotherGateway() {
+    String update = "INSERT DATA { [] <urn:p> 1 }";
+    intercept("update", "(send) => send().then(() => { throw new TypeError('Failed to fetch') })");
+    submit("Run", update, "may have been applied");
+    browser.awaitText("#health", "ready");
+    browser.script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
+    browser.awaitText("#outage a", "127.0.0.1:1");
+    Object rest = browser.script("return document.querySelector('#outage a').hash");
+    browser.open(cluster.gateway().url() + "/" + rest);
+    submit("Run", update, "Committed as version");
+    assertEquals(1, client.quads().size());
+  }
+
+  @Test
   void aLinkTakesTheOldResultAwayAndLeavesTheDraftAtHand() {
     submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Committed");
     browser.script("location.hash = '#query/' + encodeURIComponent('ASK { ?linked ?p ?o }')");
