@@ -6,6 +6,6 @@ Found by a tester of loading and queries. `FILTER(?x = "de")` matched a stored `
 
 **Cause.** The variable was marked as a tag for the rest of the text.
 
-**Fix.** `TagVariables` looks at the patterns that the expression is evaluated on. A variable is a tag only if nothing but `LANG` can bind it there.
+**Fix.** `TagVariables` looks at the patterns that the expression is evaluated on. The first version needed every binder to be `LANG`, which caused [lang-in-union-heeds-case](lang-in-union-heeds-case.md).
 
 **Test.** The block of `values.txt` on variables that hold a tag.

@@ -53,8 +53,9 @@ final class Formulas {
   private static Formula call(String function, List<Expression> arguments) {
     Formula[] in = arguments.stream().map(Formulas::compile).toArray(Formula[]::new);
     if (LanguageTags.areCompared(function, arguments)) {
+      Formula tagged = compile(LanguageTags.whenTag(arguments));
       for (int i = 0; i < in.length; i++) {
-        in[i] = unary(new Formula[] {in[i]}, TermFunctions::tagCase);
+        in[i] = either(tagged, unary(new Formula[] {in[i]}, TermFunctions::tagCase), in[i]);
       }
     }
     return switch (function) {
@@ -156,7 +157,10 @@ final class Formulas {
           }
           return terms;
         };
-    if (in.length <= MAX_UNHASHED || !arguments.stream().skip(1).allMatch(Formulas::isFixed)) {
+    // A list is hashed once, so its case must not depend on the row.
+    if (in.length <= MAX_UNHASHED
+        || LanguageTags.isTagInSomeRows(arguments.getFirst())
+        || !arguments.stream().skip(1).allMatch(Formulas::isFixed)) {
       return row -> Comparisons.isAmong(in[0].term(row), listed.apply(row));
     }
     return row -> {
@@ -171,6 +175,11 @@ final class Formulas {
       Boolean truth = in[0].truth(row);
       return truth == null ? null : in[truth ? 1 : 2].term(row);
     };
+  }
+
+  /** Unlike IF, it takes an error for false. */
+  private static Formula either(Formula condition, Formula then, Formula otherwise) {
+    return row -> (Boolean.TRUE.equals(condition.truth(row)) ? then : otherwise).term(row);
   }
 
   private static Formula coalesce(Formula[] in) {
@@ -188,7 +197,14 @@ final class Formulas {
   private static Formula regex(Formula[] in, List<Expression> arguments) {
     Formula[] flagged =
         in.length == 2 && LanguageTags.isTag(arguments.getFirst())
-            ? new Formula[] {in[0], in[1], _ -> LanguageTags.ANY_CASE}
+            ? new Formula[] {
+              in[0],
+              in[1],
+              either(
+                  compile(LanguageTags.whenTag(arguments.subList(0, 1))),
+                  _ -> LanguageTags.ANY_CASE,
+                  _ -> Strings.EMPTY)
+            }
             : in;
     return WordSearch.orElse(variadic(flagged, Regex::matches), true, arguments);
   }

@@ -1,6 +1,7 @@
 package dev.hindsight.functions;
 
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,10 @@ import java.util.Set;
  * a comparison ignores case: a user cannot know that {@code @en-gb} has become {@code @en-GB}.
  */
 public final class LanguageTags {
-  /** A function that gives its argument, which is a variable that LANG has bound. */
+  /**
+   * A function that gives its first argument, which is a variable that LANG has bound. With a
+   * second argument, it has done so only in the rows where that is true.
+   */
   public static final String MARK = "languagetag";
 
   static final Term ANY_CASE = Term.string("i");
@@ -30,6 +34,26 @@ public final class LanguageTags {
         && (function.equals("lang")
             || function.equals(MARK)
             || (function.equals("str") && isTag(arguments.getFirst())));
+  }
+
+  static boolean isTagInSomeRows(Expression expression) {
+    return expression instanceof Expression.Call(String function, List<Expression> arguments)
+        && function.equals(MARK)
+        && arguments.size() > 1;
+  }
+
+  /** The condition under which one of some expressions is a tag. */
+  static Expression whenTag(List<Expression> expressions) {
+    return new Expression.Call(
+        "||",
+        expressions.stream()
+            .filter(LanguageTags::isTag)
+            .map(
+                it ->
+                    isTagInSomeRows(it)
+                        ? ((Expression.Call) it).arguments().getLast()
+                        : new Operand.Constant(Term.TRUE))
+            .toList());
   }
 
   static boolean areCompared(String function, List<Expression> arguments) {

@@ -75,10 +75,12 @@ final class Expressions {
     }
     inputs = List.of(input);
     Expression value = translate(expression);
+    Algebra.Extend bind = new Algebra.Extend(prepare(input), names.slot(variable), value);
+    lastExtend = bind;
     if (LanguageTags.isTag(value)) {
-      names.tagSlots().add(names.slot(variable));
+      names.tagSlots().add(bind.slot());
+      lastExtend = TagVariables.witnessed(bind, names.freshSlot());
     }
-    lastExtend = new Algebra.Extend(prepare(input), names.slot(variable), value);
     return lastExtend;
   }
 
@@ -129,10 +131,12 @@ final class Expressions {
     return translated;
   }
 
-  private boolean holdsTag(int slot) {
-    return names.tagSlots().contains(slot)
-        && TagVariables.holdsTag(
-            slot, Stream.concat(inputs.stream(), names.substituting().stream()).toList());
+  private Expression compared(Expression argument) {
+    return argument instanceof Operand.Variable variable
+            && names.tagSlots().contains(variable.slot())
+        ? TagVariables.compared(
+            variable, Stream.concat(inputs.stream(), names.substituting().stream()).toList())
+        : argument;
   }
 
   private Expression call(String function, List<Expr> written) {
@@ -140,11 +144,7 @@ final class Expressions {
     List<KnownCall.@Nullable Argument> constants = new ArrayList<>(written.size());
     for (Expr each : written) {
       Expression argument = translate(each);
-      boolean tag =
-          argument instanceof Operand.Variable(int slot)
-              && LanguageTags.matterTo(function)
-              && holdsTag(slot);
-      arguments.add(tag ? new Expression.Call(LanguageTags.MARK, List.of(argument)) : argument);
+      arguments.add(LanguageTags.matterTo(function) ? compared(argument) : argument);
       constants.add(constant(argument));
     }
     KnownCall known = new KnownCall(function, constants);

@@ -58,8 +58,8 @@ class DifferentialTest {
 
   /** Worlds in which a long run once found a wrong answer. Every run includes them. */
   private static final int[] ONCE_WRONG = {
-    612, 1098, 1419, 1530, 2862, 2973, 8304, 10227, 11172, 11859, 11757, 12033, 12470, 13948, 17178,
-    18040, 18561, 19755
+    548, 588, 612, 1098, 1419, 1530, 2862, 2973, 8304, 10227, 11172, 11859, 11757, 12033, 12470,
+    13948, 17178, 18040, 18561, 19755
   };
 
   private final Map<String, LongAdder> tallies = new ConcurrentSkipListMap<>();

@@ -21,7 +21,7 @@ public record Pattern(Operand subject, Operand predicate, Operand object, @Nulla
     return new Plan.Match(subject, predicate, object, graph, firstOnly);
   }
 
-  List<Operand> places() {
+  public List<Operand> places() {
     return match(false).places();
   }
 

@@ -1,5 +1,8 @@
 package dev.hindsight.query.run;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Sink;
@@ -105,17 +108,26 @@ final class LongAnswer {
           IntStream.range(0, found.size()).map(row -> values[found.value(0, row) - 1]).toArray();
     }
     for (int i = 1; i < remote.tableSlots.length; i++) {
-      columns[remote.tableSlots[i]] = found.columns()[i];
+      if (isMatched(remote.tableSlots[i])) {
+        columns[remote.tableSlots[i]] = found.columns()[i];
+      }
     }
     checker = checker == null ? newChecker() : checker;
     boolean[] held = checker.matched(run, new Batch(columns, found.size()), stores);
     return found.where(row -> !held[row]);
   }
 
-  /** The same fragment with whole rows as its keys, which so asks whether a store holds them. */
+  /** What a BIND adds follows from the match, and an expression must not find it bound early. */
+  private boolean isMatched(int slot) {
+    return requireNonNull(dispatch.route()).places().contains(new Operand.Variable(slot));
+  }
+
+  /** The same fragment with whole matches as its keys, which so asks whether a store holds them. */
   private RemoteOperator newChecker() {
     int[] whole =
-        IntStream.concat(Arrays.stream(fragment.keys()), Arrays.stream(fragment.outputs()))
+        IntStream.concat(
+                Arrays.stream(fragment.keys()),
+                Arrays.stream(fragment.outputs()).filter(this::isMatched))
             .sorted()
             .distinct()
             .toArray();

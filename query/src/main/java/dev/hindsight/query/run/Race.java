@@ -61,8 +61,6 @@ final class Race implements ListWatch {
   /** The entries up to which scouts have agreed with this run. */
   private long foreseen;
 
-  private @Nullable Expedition expedition;
-
   Race(QueryEngine engine, Query query, PreparedPlan plan, ResultSink sink) {
     this.engine = engine;
     this.query = query;
@@ -94,7 +92,7 @@ final class Race implements ListWatch {
     }
     try {
       boolean isMuch = run.entriesRead() + list.entries() > unscouted(ways);
-      FreeBlock block = isMuch ? blockOf(list) : null;
+      FreeBlock block = isMuch ? blockOf(list, run) : null;
       long inAll = isMuch && block == null ? Long.MAX_VALUE : (long) (GUESSING * unscouted(ways));
       RunStats guessed = guess(ways, list, run, inAll - run.entriesRead());
       if (guessed != null || !isMuch) {
@@ -123,7 +121,13 @@ final class Race implements ListWatch {
     return Math.max(accepted, ways.harmless(lookup));
   }
 
-  private @Nullable FreeBlock blockOf(LongList list) {
+  /** Its scouts hold the run's ids, so it is kept with what the run drops when it forgets those. */
+  private @Nullable Expedition expeditionOf(QueryRun run) {
+    return (Expedition) run.existing(this);
+  }
+
+  private @Nullable FreeBlock blockOf(LongList list, QueryRun run) {
+    Expedition expedition = expeditionOf(run);
     int item = list.lookup().item();
     return expedition != null && expedition.block.member(item) >= 0
         ? expedition.block
@@ -155,9 +159,13 @@ final class Race implements ListWatch {
   }
 
   private @Nullable RunStats scout(Detours ways, FreeBlock block, LongList list, QueryRun run) {
-    if (expedition == null || expedition.block != block) {
-      expedition = new Expedition(block, run, plan.choices().blindRows(), list.entries());
+    Expedition earlier = expeditionOf(run);
+    if (earlier != null && earlier.block != block) {
+      run.forget(this);
     }
+    Expedition expedition =
+        run.local(
+            this, () -> new Expedition(block, run, plan.choices().blindRows(), list.entries()));
     expedition.met(list);
     for (int tried = 0; tried < MAX_SCOUTED_ORDERS && run.work().micros() < MOST_MICROS; tried++) {
       Expedition.Advice advice = expedition.around(list);
@@ -185,6 +193,7 @@ final class Race implements ListWatch {
     if (foreseen == 0) {
       ways.scoutsAgreed();
     }
+    Expedition expedition = expeditionOf(run);
     double ahead =
         Math.max((double) list.entries(), expedition == null ? 0 : expedition.leastCost());
     foreseen = run.entriesRead() + (long) (SURPRISE * Math.min(ahead, MOST_MICROS));

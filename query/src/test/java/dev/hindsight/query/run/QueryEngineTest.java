@@ -75,6 +75,17 @@ class QueryEngineTest {
   }
 
   @Test
+  void aTripleOfTwoStoresCountsOnceBeforeABindThatReadsALaterVariable() {
+    insert(0, "a p 1", "b p 2", "c p 3");
+    insert(1, "a p 1", "b p 2", "c p 3");
+    check(
+        "SELECT ?x ?y { ?s :p ?o BIND(COALESCE(?y, ?o) AS ?x) BIND(?s AS ?y) }",
+        "1 a",
+        "2 b",
+        "3 c");
+  }
+
+  @Test
   void aWideUnionAsksForSomeHundredBranchesAtATime() {
     insert(0, "a p 1");
     insert(1, "a p 2");
