@@ -9,4 +9,4 @@ Status: fixed
 - **Fix.** A fragment lets go of a page once it is sent. All of the others are charged, as are the parsers of Turtle, RDF/XML and JSON-LD, segment builders and the download of a `LOAD`.
   An answer counts as long from 4 MiB of one shard. A load parses one long line at a time, and waits up to 20 s for room.
 - **Test.** `ReplicaMemoryTest.manyReadersOfLongLiteralsAreAnsweredOrRefused`, `ReplicaMemoryTest.functionsOfLongLiteralsAreAnsweredOrRefused`, `GatewayMemoryTest.loadsOfLongLiteralsAtOnceAreTakenOrRefusedAndTheirRowsStream`.
-- **Not enough at first.** With the charges alone, 7 of the 30 answers were broken off midway. An answer that has begun may now pass the limit by an eighth, after which 0 and 1 of 30 were, in two runs.
+- **Not enough at first.** With the charges alone, 7 of the 30 answers were broken off midway. An answer that has begun now sets room aside and may pass the limit by an eighth, a fragment waits for room between large pages, and a replica's refusal no longer ends such an answer. None was broken off in the five runs since.

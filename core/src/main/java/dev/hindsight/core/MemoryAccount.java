@@ -39,6 +39,13 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
     void shed(long bytes);
   }
 
+  /** This process had no room. The same failure of another node arrives as a plain one. */
+  public static final class Spent extends HindsightException {
+    private Spent() {
+      super(ErrorCode.OVERLOADED, "other requests hold this node's memory");
+    }
+  }
+
   /** The account of the whole process. */
   final MemoryAccount root;
 
@@ -109,7 +116,7 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
   }
 
   public static HindsightException spent() {
-    return new HindsightException(ErrorCode.OVERLOADED, "other requests hold this node's memory");
+    return new Spent();
   }
 
   final long largeLimit() {

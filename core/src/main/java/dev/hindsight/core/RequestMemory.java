@@ -5,8 +5,6 @@ import java.util.List;
 
 /** All that one request holds, which is judged as one owner. For one thread at a time. */
 public final class RequestMemory extends MemoryAccount implements AutoCloseable {
-  private static final long MOST_SET_ASIDE_BYTES = 64 << 20;
-
   private final List<Holding> kept = new ArrayList<>(0);
 
   /** It is charged no less than this. */
@@ -39,20 +37,22 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     }
   }
 
+  /** Whether other requests hold so much that a new long answer is better refused. */
+  public boolean isCrowdedOut() {
+    return root.held.get() - charge(held.get()) > root.largeLimit() / 4 * 3;
+  }
+
   /**
    * Begins a long answer, which from then on can only be broken off. So it gets room to grow, and
-   * goes before requests that can still be refused. It is itself refused now if others hold much.
+   * goes before requests that can still be refused.
    */
-  public void beginAnswer() {
-    if (answering) {
-      return;
-    }
-    long own = held.get();
-    if (root.held.get() - charge(own) > root.largeLimit() / 4 * 3) {
-      throw spent();
-    }
-    expect(own + Math.min(own, MOST_SET_ASIDE_BYTES));
+  public void beginAnswer(long roomBytes) {
+    expect(held.get() + roomBytes);
     answering = true;
+  }
+
+  public boolean isAnswering() {
+    return answering;
   }
 
   /** Whether it holds so much that its waiting for more could keep others waiting too. */

@@ -41,6 +41,7 @@ public final class Admission {
 
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final WriteGate writes = new WriteGate(System.nanoTime());
+  private final MemoryTurn memoryTurn = new MemoryTurn();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
@@ -84,6 +85,10 @@ public final class Admission {
   /** Where updates that have conflicted over the same key take turns. */
   public Lane contended(int key) {
     return contended.get(Math.floorMod(key, CONTENDED_LANES));
+  }
+
+  public MemoryTurn memoryTurn() {
+    return memoryTurn;
   }
 
   public WriteGate writes() {

@@ -61,7 +61,7 @@ public final class Lane {
   /** Fewer late requests than this say little about the next. */
   private static final int MANY_LATE = 12;
 
-  /** Each that stands aside still has its buffers and cursors. */
+  /** Each that stands aside still has its buffers and cursors. A roomier lane lets more. */
   private static final int MOST_ASIDE = 256;
 
   /** A lane that is shedding is flooded if so many arrive for each that it finishes. */
@@ -462,7 +462,9 @@ public final class Lane {
   }
 
   private synchronized boolean stepAside(Ticket ticket) {
-    boolean may = aside < MOST_ASIDE && running.remove(ticket);
+    boolean may =
+        aside < Math.max(MOST_ASIDE, size.room())
+            && (running.remove(ticket) || slow.remove(ticket));
     aside += may ? 1 : 0;
     return may;
   }
@@ -470,7 +472,12 @@ public final class Lane {
   /** It does not queue again, since replicas would give up its cursors. Newcomers wait instead. */
   private synchronized void stepBack(Ticket ticket) {
     aside--;
-    running.add(ticket);
+    if (size.sheds()) {
+      // Its client's pace is no sign that the gateway is late.
+      start(ticket, clock.nanos());
+    } else {
+      running.add(ticket);
+    }
   }
 
   private void admitWaiting() {

@@ -13,6 +13,7 @@ import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.MemoryTurn;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
@@ -160,10 +161,15 @@ public final class Call implements AutoCloseable {
    * keeps its place and begins again, until its deadline. Only an answer that has begun cannot.
    */
   public <T> T carryThrough(Supplier<T> work) {
+    MemoryTurn turn = backend.admission().memoryTurn();
+    HindsightException lack = null;
     long pausedNanos = 0;
     for (long pauseNanos = FIRST_PAUSE_NANOS; ; pauseNanos *= 2) {
+      boolean needsTurn = lack instanceof MemoryAccount.Spent;
       try {
-        return work.get();
+        if (!needsTurn || turn.tryTake(exchange.memory(), System.nanoTime())) {
+          return work.get();
+        }
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.OVERLOADED
             || failure instanceof Lane.Refusal
@@ -172,9 +178,14 @@ public final class Call implements AutoCloseable {
           throw failure;
         }
         exchange.answerWith(() -> {});
-        if (pausedNanos > LARGE_PATIENCE_NANOS && exchange.memory().isLarge()) {
-          throw failure;
+        lack = failure;
+      } finally {
+        if (needsTurn) {
+          turn.giveUp(exchange.memory());
         }
+      }
+      if (pausedNanos > LARGE_PATIENCE_NANOS && exchange.memory().isLarge()) {
+        throw requireNonNull(lack);
       }
       pauseNanos = Math.min(pauseNanos, LONGEST_PAUSE_NANOS);
       pausedNanos += pauseNanos / 2;

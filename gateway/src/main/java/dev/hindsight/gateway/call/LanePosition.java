@@ -38,6 +38,7 @@ final class LanePosition implements Congestion {
     timeoutMillis = millis;
     ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), ageNanos());
     light = kind == Admission.Kind.LIGHT;
+    exchange.response().whenStalled(this::standAside);
     placed.run();
     awaitTurn(ticket);
     if (write) {
@@ -50,9 +51,15 @@ final class LanePosition implements Congestion {
   boolean becomeHeavy() {
     // In this order, or it would wait for a long fiber's turn in a light query's place.
     boolean waited = moveTo(lane(Admission.Kind.HEAVY));
-    exchange.response().whenStalled(requireNonNull(ticket)::standAside);
     Fiber.becomeLong();
     return waited;
+  }
+
+  /** A request that waits for its client takes no work, and the memory account bounds the rest. */
+  private void standAside(Runnable wait) {
+    kept.forEach(Lane.Ticket::moveOn);
+    kept.clear();
+    requireNonNull(ticket).standAside(wait);
   }
 
   private Lane.Ticket ticketFor(Lane lane, long ageNanos) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
+import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
@@ -23,6 +24,7 @@ public abstract sealed class Answer implements ResultSink
     permits SolutionAnswer, QuadAnswer, GraphAnswer {
   private static final int HELD_BYTES = 1 << 20;
   private static final int PART_BYTES = 128 << 10;
+  private static final long ROOM_PER_BUFFER_BYTE = 4;
   private static final AsciiString PLAN = AsciiString.cached("Hindsight-Plan");
   private static final AsciiString PLAN_SOURCE = AsciiString.cached("Hindsight-Plan-Source");
   private static final List<AsciiString> SOURCES =
@@ -134,12 +136,23 @@ public abstract sealed class Answer implements ResultSink
     }
     if (out.length() >= sendAtBytes) {
       exchange.check();
-      exchange.memory().beginAnswer();
+      if (!exchange.memory().isAnswering()) {
+        begin();
+      }
       response().part(out.bytes(), out.length());
       out.clear();
       sendAtBytes = PART_BYTES;
       Fiber.pass();
     }
+  }
+
+  /** What a stream needs goes with its longest row, as its buffer does. */
+  private void begin() {
+    boolean isYoung = System.nanoTime() - exchange.arrivalNanos() <= Lane.MOST_WAIT_NANOS;
+    if (isYoung && exchange.memory().isCrowdedOut()) {
+      throw MemoryAccount.spent();
+    }
+    exchange.memory().beginAnswer(ROOM_PER_BUFFER_BYTE * grownBytes);
   }
 
   private Response response() {

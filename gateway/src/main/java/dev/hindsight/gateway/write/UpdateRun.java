@@ -5,6 +5,7 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -447,12 +448,15 @@ final class UpdateRun {
             omissions.key(key);
           }
         };
-    UploadedFiles.readerFor(call)
-        .read(
-            new ByteArrayInputStream(fetched.body()),
-            new Document(address, syntax, fetched.address().toString(), null)
-                .delivered(fetched.delivery()),
-            List.of(sink));
+    try (MemoryAccount.Holding body = call.exchange().memory().open()) {
+      body.resize(fetched.body().length);
+      UploadedFiles.readerFor(call)
+          .read(
+              new ByteArrayInputStream(fetched.body()),
+              new Document(address, syntax, fetched.address().toString(), null)
+                  .delivered(fetched.delivery()),
+              List.of(sink));
+    }
     return quads;
   }
 

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.TestServer;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
@@ -27,11 +28,16 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.writer.Writer;
 import java.lang.reflect.Proxy;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -180,6 +186,52 @@ class CallTest {
   void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
     assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
     assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
+  }
+
+  @Test
+  void requestsThatRanShortOfMemoryBeginAgainOneAtATime() throws Exception {
+    AtomicInteger atWork = new AtomicInteger();
+    steps =
+        call -> {
+          Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+          int[] tries = {0};
+          return call.carryThrough(
+              () -> {
+                if (tries[0]++ == 0) {
+                  throw MemoryAccount.spent();
+                }
+                int together = atWork.incrementAndGet();
+                Fiber.sleepNanos(300_000_000);
+                atWork.decrementAndGet();
+                return together;
+              });
+        };
+    Callable<String> client = () -> new String(server.send(server.request("/")).body(), UTF_8);
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (var answer : threads.invokeAll(Collections.nCopies(4, client))) {
+        assertEquals("1", answer.get());
+      }
+    }
+  }
+
+  @Test
+  void aLightQueryHoldsNoPlaceWhileItWaitsForItsClient() throws Exception {
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    steps =
+        call -> {
+          begun.complete(null);
+          while (true) {
+            call.exchange().check();
+            call.exchange().response().part(new byte[1 << 20], 1 << 20);
+          }
+        };
+    try (Socket _ = server.open("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+      begun.join();
+      for (int look = 0; lane(Admission.Kind.LIGHT).running() > 0; look++) {
+        assertTrue(look < 1000, "it keeps its place");
+        Thread.sleep(20);
+      }
+    }
   }
 
   private static int triesAfter(long nanos, Call call) {

@@ -86,7 +86,7 @@ public final class ExternalSort implements AutoCloseable {
   public void add(byte[]... record) {
     longestRecord = Math.max(longestRecord, bytes(record));
     passingBytes = Math.max(passingBytes, COPIES_OF_RECORD * longestRecord);
-    memory.resize(filling.bytesHeld() + writing.bytesHeld() + mergeBytes + passingBytes);
+    memory.resize(filling.bytesHeld() + writing.bytesHeld() + passingBytes);
     filling.add(record);
     if (filling.isFull(chunkBytes)) {
       mergeBytes += SpillFile.bytesToRead(longestRecord);
@@ -108,7 +108,9 @@ public final class ExternalSort implements AutoCloseable {
   public byte @Nullable [][] next() {
     if (piece == null) {
       Chunk last = filling;
+      memory.resize(last.bytesHeld() + mergeBytes + passingBytes / 2);
       start(() -> beginMerge(last));
+      writing = new Chunk();
       piece = Collections.emptyIterator();
     }
     if (!piece.hasNext()) {

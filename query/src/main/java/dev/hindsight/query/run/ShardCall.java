@@ -58,13 +58,6 @@ final class ShardCall {
     }
   }
 
-  /** A page came, and the gateway had no room for it. Another copy's would be no smaller. */
-  private static final class NoRoom extends HindsightException {
-    NoRoom() {
-      super(ErrorCode.OVERLOADED, MemoryAccount.spent().getMessage());
-    }
-  }
-
   /** A request to the copy of that index, for its first page or for its next. */
   private record Attempt(int copy, boolean opens, CompletableFuture<byte[]> reply) {}
 
@@ -309,7 +302,8 @@ final class ShardCall {
   }
 
   private void failed(HindsightException failure) {
-    if (failure instanceof NoRoom) {
+    if (failure instanceof MemoryAccount.Spent) {
+      // There was no room here for a page, and another copy's would be no smaller.
       throw failure;
     }
     run.query().deadline().check();
@@ -425,7 +419,7 @@ final class ShardCall {
                 reply.complete(bytes);
               } else {
                 discard(copy, bytes);
-                reply.completeExceptionally(new NoRoom());
+                reply.completeExceptionally(MemoryAccount.spent());
               }
             });
   }

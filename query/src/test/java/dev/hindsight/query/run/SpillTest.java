@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -110,6 +111,18 @@ class SpillTest {
     assertFalse(inMemory.isEmpty());
     assertEquals(inMemory, answer(query, QUERY_BYTES, scratch), query);
     assertEquals(List.of(), List.of(scratch.toFile().list()));
+  }
+
+  @Test
+  void aSortSpillsEarlyWhileOthersHoldTheMemory() {
+    MemoryAccount account = MemoryAccount.PROCESS;
+    String query =
+        "SELECT ?s { ?s :n ?n BIND(CONCAT(STR(?s), '%s') AS ?k) } ORDER BY ?k"
+            .formatted("x".repeat(20_000));
+    try (MemoryAccount.Holding others = account.open()) {
+      others.insist(account.limitBytes() / 9 * 8 - account.heldBytes() - (120 << 20));
+      assertEquals(SUBJECTS / 5 * 4, answer(query, 1L << 30, scratch).size());
+    }
   }
 
   @Test
