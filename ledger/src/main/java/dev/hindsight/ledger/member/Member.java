@@ -133,6 +133,9 @@ final class Member implements AutoCloseable {
     gate = new StartGate(members.names().size(), waiver == null ? null : waiver.present);
     gate.name(folder.logName().read());
     rollCall = new RollCall(witnesses, waiver == null ? witnesses.configured() : List.of());
+    if (waiver != null && waiver.command instanceof Command.Restore) {
+      rollCall.followRebuild();
+    }
     machine = new RaftMachine(folder, gate::logName, gate::fail);
     reads = new ReadService(machine);
     notary = new Notary(witnesses, machine);

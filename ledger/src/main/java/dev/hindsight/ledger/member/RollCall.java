@@ -31,6 +31,7 @@ final class RollCall {
   /** Nodes that may be in no shard of the ledger's layout, and are asked all the same. */
   private final List<String> others;
 
+  private boolean countsFilling;
   private final Map<String, CompletableFuture<Testimony>> asked = new HashMap<>();
   private final Map<String, Testimony> heard = new HashMap<>();
 
@@ -61,6 +62,13 @@ final class RollCall {
       wanted.forEach(node -> asked.computeIfAbsent(node, _ -> witnesses.ask(node, 0)));
     }
     return objection;
+  }
+
+  /**
+   * A rebuild has heard every node that the operator has not given up, so no other is waited for.
+   */
+  void followRebuild() {
+    countsFilling = true;
   }
 
   /** The nodes that seem to know more than the ledger. */
@@ -111,7 +119,7 @@ final class RollCall {
     if (!silent.isEmpty()) {
       return new HindsightException(
           ErrorCode.STORE_UNREACHABLE,
-          "%s to confirm that the ledger has lost nothing: start a majority of its replicas, or run 'cluster ledger-waive' if it is gone"
+          "%s to confirm that the ledger has lost nothing: start a majority of its replicas, or all if some are empty, or run 'cluster ledger-waive' if it is gone"
               .formatted(String.join(" and ", silent)));
     }
     return unheard.isEmpty()
@@ -136,7 +144,7 @@ final class RollCall {
         wanted.add(voter);
       } else {
         answered++;
-        vouching += testimony.filling().contains(shard.id()) ? 0 : 1;
+        vouching += countsFilling || !testimony.filling().contains(shard.id()) ? 1 : 0;
       }
     }
     return answered == shard.voters().size()

@@ -128,4 +128,13 @@ class RollCallTest {
           mark.toString());
     }
   }
+
+  @Test
+  void aRebuildGoesOnWithoutTheVoterThatTheOperatorGaveUp() {
+    running.put("a", LEVEL);
+    running.put("b", new Testimony(0, Mark.NONE, Map.of(0, 0L, 1, 0L), Set.of(0, 1)));
+    RollCall rollCall = rollCall();
+    rollCall.followRebuild();
+    assertEquals("", verdict(rollCall, CATALOG));
+  }
 }
