@@ -192,6 +192,11 @@ final class RdfXmlParser extends XmlDocument {
         case "Collection" -> element.content = Content.MEMBERS;
         case "Triple" -> throw bad("rdf:parseType=\"Triple\" is of RDF 1.2, which is not read");
         default -> {
+          if (parseType.matches("(?is).*(resource|collection).*")) {
+            // By the grammar, the statements inside would become one literal.
+            throw bad(
+                "write rdf:parseType=\"%.40s\" as Resource or Collection".formatted(parseType));
+          }
           xml = new XmlLiteral();
           element.content = Content.XML;
         }

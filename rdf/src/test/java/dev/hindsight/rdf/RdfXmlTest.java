@@ -123,6 +123,8 @@ class RdfXmlTest {
         "<e:p rdf:parseType='Resource' e:n='1'/>",
         "<e:p><e:T rdf:resource='o'/></e:p>",
         "<e:p><e:T rdf:about='o' rdf:ID='i'/></e:p>",
+        "<e:p rdf:parseType='resource'><e:q/></e:p>",
+        "<e:p rdf:parseType='daml:collection'><e:T/></e:p>",
         "<e:p name='1'/>",
         "<p>1</p>"
       })
