@@ -13,6 +13,7 @@ import dev.hindsight.core.Encoder;
  * @param logIndex the last entry that it has synced
  * @param lagMillis how long it has lately waited for its disk or for a majority's replies
  * @param worstLagMillis the most that this was in the last ten seconds
+ * @param beingElected whether it stands, and its election waits for a disk
  */
 record Health(
     long ledTerm,
@@ -20,7 +21,8 @@ record Health(
     boolean working,
     long logIndex,
     long lagMillis,
-    long worstLagMillis) {
+    long worstLagMillis,
+    boolean beingElected) {
   byte[] toBytes() {
     return new Encoder()
         .number(ledTerm)
@@ -29,10 +31,12 @@ record Health(
         .signed(logIndex)
         .number(lagMillis)
         .number(worstLagMillis)
+        .bool(beingElected)
         .toBytes();
   }
 
   static Health decode(Decoder in) {
-    return new Health(in.number(), in.bool(), in.bool(), in.signed(), in.number(), in.number());
+    return new Health(
+        in.number(), in.bool(), in.bool(), in.signed(), in.number(), in.number(), in.bool());
   }
 }

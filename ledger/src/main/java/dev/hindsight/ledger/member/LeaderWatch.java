@@ -53,6 +53,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   private final MemberCalls members;
   private final StartGate gate;
   private final RaftReceiver receiver;
+  private final SlowElection election;
   private final Succession succession;
   private final Stall syncing = new Stall();
   private final Stall applying = new Stall();
@@ -67,7 +68,12 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   private long term;
 
   LeaderWatch(
-      RaftServer.Division raft, MemberCalls members, StartGate gate, RaftReceiver receiver) {
+      RaftServer.Division raft,
+      MemberCalls members,
+      StartGate gate,
+      RaftReceiver receiver,
+      SlowElection election) {
+    this.election = election;
     this.raft = raft;
     this.members = members;
     this.gate = gate;
@@ -88,7 +94,12 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
         receiver.answered() < receiver.received(),
         raft.getRaftLog().getFlushIndex(),
         succession.lagMillis(),
-        succession.worstLagMillis());
+        succession.worstLagMillis(),
+        isBeingElected());
+  }
+
+  private boolean isBeingElected() {
+    return raft.getInfo().isCandidate() && election.awaitsDisks(raft.getInfo().getCurrentTerm());
   }
 
   /** Whether it has been waiting for its disk for a tick or more. */
@@ -108,11 +119,14 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   @Override
   public boolean holdsBack() {
     long nowMillis = nowMillis();
-    return succession.holdsBack(
-        raft.getInfo().getCurrentTerm(),
-        raft.getRaftLog().getLastCommittedIndex(),
-        nowMillis - Math.max(termBeganMillis, receiver.appendedMillis()),
-        nowMillis);
+    long quietMillis = nowMillis - Math.max(termBeganMillis, receiver.appendedMillis());
+    return succession.awaitsRival(isBeingElected(), quietMillis, nowMillis)
+        || (!isBeingElected()
+            && succession.holdsBack(
+                raft.getInfo().getCurrentTerm(),
+                raft.getRaftLog().getLastCommittedIndex(),
+                quietMillis,
+                nowMillis));
   }
 
   @Override

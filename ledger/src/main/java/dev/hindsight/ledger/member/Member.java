@@ -144,21 +144,20 @@ final class Member implements AutoCloseable {
     RaftSender sender = new RaftSender(members, gate);
     parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
     server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(members.self()))
-            .setGroup(
-                RaftGroup.valueOf(
-                    GROUP,
-                    members.names().stream()
-                        .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
-                        .toList()))
-            .setProperties(RaftSettings.of(folder.raft(), entriesPerSnapshot))
-            .setParameters(parameters)
-            .setStateMachine(machine)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
+        RaftVigil.start(
+            RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(members.self()))
+                .setGroup(
+                    RaftGroup.valueOf(
+                        GROUP,
+                        members.names().stream()
+                            .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
+                            .toList()))
+                .setProperties(RaftSettings.of(folder.raft(), entriesPerSnapshot))
+                .setParameters(parameters)
+                .setStateMachine(machine)
+                .setOption(RaftStorage.StartupOption.RECOVER));
     try {
-      server.start();
       raft = server.getDivision(GROUP);
       requireNoGap();
       folder.syncNames();
@@ -168,7 +167,7 @@ final class Member implements AutoCloseable {
     }
     receiver = new RaftReceiver(server, machine, folder, gate, this::status);
     proposer = new Proposer(raft, members, machine, courier, notary);
-    watch = new LeaderWatch(raft, members, gate, receiver);
+    watch = new LeaderWatch(raft, members, gate, receiver, sender.election());
     sender.follow(watch);
     vigil = new RaftVigil(raft, machine);
   }

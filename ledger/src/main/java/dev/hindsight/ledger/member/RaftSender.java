@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -71,6 +72,7 @@ final class RaftSender implements RaftServerRpc {
 
   private static final long POLL_MILLIS = 25;
   private static final long VOTE_TIMEOUT_MILLIS = 1_000;
+  private static final long LATE_VOTE_MILLIS = 300;
   private static final long APPEND_TIMEOUT_MILLIS = 10_000;
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
@@ -80,12 +82,17 @@ final class RaftSender implements RaftServerRpc {
   private final StartGate gate;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
   private final Map<String, Long> livesOfVoters = new HashMap<>();
+  private final SlowElection election = new SlowElection();
   private volatile Advice advice = new Advice() {};
   private long electionTerm;
 
   RaftSender(MemberCalls members, StartGate gate) {
     this.members = members;
     this.gate = gate;
+  }
+
+  SlowElection election() {
+    return election;
   }
 
   void follow(Advice given) {
@@ -111,10 +118,61 @@ final class RaftSender implements RaftServerRpc {
             throw new IOException("the election is over");
           }
         };
+    if (request.getPreVote()) {
+      election.beginsTrial(request.getCandidateTerm());
+    }
     while (request.getPreVote() && advice.holdsBack()) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
       endIfOver.run();
     }
+    return request.getPreVote()
+        ? trialVote(voter, request, endIfOver)
+        : vote(voter, request, endIfOver);
+  }
+
+  private RequestVoteReplyProto trialVote(
+      String voter, RequestVoteRequestProto request, Meanwhile endIfOver) throws IOException {
+    long term = request.getCandidateTerm();
+    CompletableFuture<RequestVoteReplyProto> granted = election.trialOf(voter, term);
+    if (granted == null) {
+      RequestVoteReplyProto reply = ask(voter, request, endIfOver);
+      if (!reply.getServerReply().getSuccess() || reply.getTerm() > term) {
+        election.forgetVoters();
+        return reply;
+      }
+      RequestVoteRequestProto early =
+          request.toBuilder().setPreVote(false).setCandidateTerm(term + 1).build();
+      granted =
+          election.holdBack(
+              voter,
+              term,
+              reply,
+              () -> send(voter, LedgerRequest.RAFT_VOTE, early, APPEND_TIMEOUT_MILLIS));
+    }
+    RequestVoteReplyProto reply = await(voter, granted, endIfOver);
+    election.passedTrial(term);
+    return reply;
+  }
+
+  private RequestVoteReplyProto vote(
+      String voter, RequestVoteRequestProto request, Meanwhile endIfOver) throws IOException {
+    long term = request.getCandidateTerm();
+    long beganMillis = LeaderWatch.nowMillis();
+    election.asked(term);
+    try {
+      return ask(voter, request, endIfOver);
+    } catch (IOException failure) {
+      if (LeaderWatch.nowMillis() - beganMillis >= LATE_VOTE_MILLIS
+          && advice.isCandidateIn(term)
+          && advice.isWorking(voter)) {
+        election.wasLate(voter, term);
+      }
+      throw failure;
+    }
+  }
+
+  private RequestVoteReplyProto ask(
+      String voter, RequestVoteRequestProto request, Meanwhile endIfOver) throws IOException {
     Decoder in =
         new Decoder(call(voter, LedgerRequest.RAFT_VOTE, request, VOTE_TIMEOUT_MILLIS, endIfOver));
     long life = in.fixed();
@@ -230,11 +288,19 @@ final class RaftSender implements RaftServerRpc {
       long timeoutMillis,
       Meanwhile meanwhile)
       throws IOException {
-    Future<byte[]> reply =
-        members.call(
-            member,
-            kind.begin().bytes(message.toByteArray()).fixed(gate.logName()).toBytes(),
-            timeoutMillis);
+    return await(member, send(member, kind, message, timeoutMillis), meanwhile);
+  }
+
+  private CompletableFuture<byte[]> send(
+      String member, LedgerRequest kind, MessageLite message, long timeoutMillis) {
+    return members.call(
+        member,
+        kind.begin().bytes(message.toByteArray()).fixed(gate.logName()).toBytes(),
+        timeoutMillis);
+  }
+
+  private static <T> T await(String member, Future<T> reply, Meanwhile meanwhile)
+      throws IOException {
     while (true) {
       try {
         return reply.get(POLL_MILLIS, TimeUnit.MILLISECONDS);

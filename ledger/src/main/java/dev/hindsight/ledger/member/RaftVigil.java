@@ -1,9 +1,13 @@
 package dev.hindsight.ledger.member;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.client.impl.ClientProtoUtils;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -36,6 +40,39 @@ final class RaftVigil implements AutoCloseable {
     this.raft = raft;
     this.machine = machine;
     Thread.ofPlatform().name("ledger-vigil").daemon().start(this::run);
+  }
+
+  /**
+   * Starts a server, or else closes it. If its log does not open, Ratis leaves a thread behind that
+   * holds the log's buffer, and a start is tried every second while a disk is full.
+   */
+  static RaftServer start(RaftServer.Builder builder) throws IOException {
+    ThreadGroup group = new ThreadGroup("ledger");
+    FutureTask<RaftServer> start = new FutureTask<>(() -> started(builder.build()));
+    Thread.ofPlatform().group(group).name("ledger-start").daemon().start(start);
+    try {
+      return start.get();
+    } catch (ExecutionException | InterruptedException failure) {
+      threads(group, "-cacheEviction-").forEach(Thread::interrupt);
+      throw new IOException(requireNonNullElse(failure.getCause(), failure));
+    }
+  }
+
+  private static RaftServer started(RaftServer server) throws IOException {
+    try {
+      server.start();
+      return server;
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  private static List<Thread> threads(ThreadGroup group, String namePart) {
+    Thread[] threads = new Thread[2 * group.activeCount() + 16];
+    return Arrays.stream(threads, 0, group.enumerate(threads))
+        .filter(thread -> thread.getName().contains(namePart))
+        .toList();
   }
 
   /** Throws if only a new start will help. */
@@ -81,13 +118,7 @@ final class RaftVigil implements AutoCloseable {
           info.isLeader()
               ? "-LeaderStateImpl"
               : info.isCandidate() ? "-LeaderElection" : "-FollowerState";
-      ThreadGroup group = raft.getThreadGroup();
-      Thread[] threads = new Thread[2 * group.activeCount() + 16];
-      group.enumerate(threads);
-      return info.isAlive()
-          && Arrays.stream(threads)
-              .filter(Objects::nonNull)
-              .noneMatch(thread -> thread.getName().contains(wanted));
+      return info.isAlive() && threads(raft.getThreadGroup(), wanted).isEmpty();
     }
   }
 

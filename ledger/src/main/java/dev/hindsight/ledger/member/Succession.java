@@ -27,6 +27,9 @@ final class Succession {
   /** With its slack, the longest that it keeps from standing, whatever the others say. */
   static final long PATIENCE_MILLIS = 2_000;
 
+  /** The same while a rival is being elected on slow disks. */
+  private static final long SLOW_ELECTION_MILLIS = 10_000;
+
   /** A write takes about four times the leader's lag. */
   private static final long LATE_MILLIS = 150;
 
@@ -172,6 +175,18 @@ final class Succession {
             || others.stream()
                 .map(peer -> present(peer, nowMillis))
                 .anyMatch(health -> health != null && health.ledTerm() >= Math.max(1, term)));
+  }
+
+  /**
+   * Whether it should leave an election to a rival that only waits for disks. A new term would have
+   * them all begin again. Of two such, the first by name goes on.
+   */
+  synchronized boolean awaitsRival(boolean beingElected, long quietMillis, long nowMillis) {
+    return quietMillis < SLOW_ELECTION_MILLIS
+        && others.stream()
+            .filter(peer -> !beingElected || peer.name.compareTo(self.name) < 0)
+            .map(peer -> present(peer, nowMillis))
+            .anyMatch(health -> health != null && health.beingElected());
   }
 
   synchronized boolean isWorking(String name, long nowMillis) {

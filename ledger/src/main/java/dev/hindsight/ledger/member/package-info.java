@@ -10,6 +10,10 @@
  *       about a second.
  *   <li>Its disk or network is slow, by 150 ms or more: It hands over to a quicker member, and logs
  *       a warning.
+ *   <li>It dies while all disks are slow: Another is elected after a few syncs; see {@link
+ *       dev.hindsight.ledger.member.SlowElection}.
+ *   <li>Part of its log or its snapshot is damaged: A follower gets a new snapshot instead.
+ *   <li>A node reaches only its followers: They pass that node's commands on.
  *   <li>All members are slow, or the leader is short of CPU: It stays, and writes wait.
  *   <li>Another member's disk stalls: That member goes on answering readers, and shows as {@code
  *       falling behind}.

@@ -2,10 +2,13 @@ package dev.hindsight.ledger.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -146,6 +149,44 @@ final class LedgerRecoveryTest {
       ledger.write(3 * TestLedger.ENTRIES_PER_SNAPSHOT);
 
       assertTrue(ledger.files("l0", SNAPSHOT).size() <= RaftSettings.KEPT_SNAPSHOTS + 1);
+    }
+  }
+
+  /** Each such thread holds 16 MB. */
+  @Test
+  void aLogThatDoesNotOpenLeavesNoThreadBehind() throws IOException {
+    try (TestLedger ledger = new TestLedger(root, 1, 1_000)) {
+      for (int life = 0; life < 3; life++) {
+        ledger.stop("l0");
+        ledger.start("l0");
+        ledger.awaitReady();
+      }
+      ledger.stop("l0");
+      Files.delete(closedLogs(ledger, "l0").get(1));
+      for (Path snapshot : ledger.files("l0", SNAPSHOT)) {
+        Files.delete(snapshot);
+      }
+
+      try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
+        MemberCalls members = new MemberCalls(ledger.networks.start("gapped"), List.of("gapped"));
+        assertThrows(
+            Exception.class,
+            () ->
+                new Member(
+                    members,
+                    folder,
+                    Writes.LAYOUT,
+                    Writes.EMPTY_REPLICAS,
+                    Courier.NONE,
+                    null,
+                    () -> 0,
+                    1_000));
+      }
+
+      TestLedger.await(
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(thread -> thread.getName().startsWith("gapped@")));
     }
   }
 

@@ -11,7 +11,9 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.raftlog.segmented.StallingLogs;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 final class SlowLeaderTest {
   private static final String LEADER_STARTS = "LeaderState.placeholder";
+  private static final String VOTE_IS_ASKED = "RaftServerImpl.requestVote";
 
   @TempDir Path root;
 
@@ -83,6 +86,32 @@ final class SlowLeaderTest {
       awaitCommit(ledger);
     } finally {
       CodeInjectionForTesting.remove(LEADER_STARTS);
+    }
+  }
+
+  /** Saving a new term takes each voter longer than Ratis waits for votes. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderIsElectedWhileAllVotersAreSlowToSaveTheirVotes(int members) {
+    try (TestLedger ledger = new TestLedger(root, members)) {
+      ledger.write(1);
+      Map<String, Long> saved = new ConcurrentHashMap<>();
+      ledger.admin.statuses().forEach(status -> saved.put(status.name(), status.term()));
+      CodeInjectionForTesting.put(
+          VOTE_IS_ASKED,
+          (voter, _, arguments) -> {
+            long term = (Long) arguments[0];
+            if (term > saved.get(voter.toString())) {
+              saved.put(voter.toString(), term);
+              Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(1_200));
+            }
+            return true;
+          });
+      ledger.stop(ledger.leader());
+
+      awaitCommit(ledger);
+    } finally {
+      CodeInjectionForTesting.remove(VOTE_IS_ASKED);
     }
   }
 

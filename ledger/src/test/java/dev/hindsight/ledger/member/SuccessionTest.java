@@ -24,7 +24,7 @@ final class SuccessionTest {
   private long now;
 
   private static Health follower(long lagMillis, long worstLagMillis) {
-    return new Health(0, true, false, COMMITTED, lagMillis, worstLagMillis);
+    return new Health(0, true, false, COMMITTED, lagMillis, worstLagMillis, false);
   }
 
   private void pass(int ticks, long diskWaitMillis) {
@@ -94,12 +94,14 @@ final class SuccessionTest {
   @Test
   void aSuccessorNeedsASoundMajorityAndMostOfTheLog() {
     for (Health unsound :
-        new Health[] {null, follower(500, 500), new Health(0, false, false, COMMITTED, 0, 0)}) {
+        new Health[] {
+          null, follower(500, 500), new Health(0, false, false, COMMITTED, 0, 0, false)
+        }) {
       said.put("c", unsound);
       pass(10, 1_000);
       assertEquals(Optional.empty(), successor());
     }
-    said.putAll(Map.of("b", new Health(0, true, false, 10, 0, 0), "c", follower(0, 20)));
+    said.putAll(Map.of("b", new Health(0, true, false, 10, 0, 0, false), "c", follower(0, 20)));
     pass(1, 1_000);
     assertEquals(Optional.of("c"), successor());
   }
@@ -131,7 +133,7 @@ final class SuccessionTest {
 
   @Test
   void aLeaderThatStillAnswersGetsTimeButNotForEver() {
-    said.put("b", new Health(TERM, true, false, COMMITTED, 0, 0));
+    said.put("b", new Health(TERM, true, false, COMMITTED, 0, 0, false));
     pass(1, 0);
     assertTrue(holdsBack(0));
     assertFalse(holdsBack(Succession.PATIENCE_MILLIS));
@@ -142,7 +144,7 @@ final class SuccessionTest {
 
   @Test
   void whereAllAnswerSlowlySilenceIsBorneForLongerButNotForEver() {
-    said.put("b", new Health(TERM, true, false, COMMITTED, 0, 0));
+    said.put("b", new Health(TERM, true, false, COMMITTED, 0, 0, false));
     NAMES.forEach(name -> roundTrips.put(name, 400L));
     pass(10, 0);
     roundTrips.putAll(Map.of("b", 8_000L, "c", 8_000L));
@@ -156,7 +158,7 @@ final class SuccessionTest {
 
   @Test
   void aDeposedLeaderGetsNone() {
-    said.put("b", new Health(TERM - 1, true, false, COMMITTED, 0, 0));
+    said.put("b", new Health(TERM - 1, true, false, COMMITTED, 0, 0, false));
     pass(1, 0);
     assertFalse(holdsBack(0));
   }
