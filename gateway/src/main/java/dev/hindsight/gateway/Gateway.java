@@ -186,6 +186,9 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_audit_lost_lines_total", audit.lost());
               return all;
             });
+    int place = Math.max(0, gateways.indexOf(network.self()));
+    strays = new StrayGraphs(backend, network.loops().next(), chores, place);
+    probes.unreadyWhile(strays::holdsBack);
     router =
         new Router(
             backend,
@@ -197,6 +200,7 @@ public final class Gateway implements AutoCloseable {
             probes,
             metrics,
             audit,
+            strays,
             () -> AccessNews.tell(network, gateways),
             settings.graphBase());
     try {
@@ -208,9 +212,6 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
-    int place = Math.max(0, gateways.indexOf(network.self()));
-    strays = new StrayGraphs(backend, network.loops().next(), chores, place);
-    probes.unreadyWhile(strays::holdsBack);
     chores.scheduleWithFixedDelay(
         news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(

@@ -176,6 +176,9 @@ final class SplitWrite {
     int from = catalog.home(graph);
     layout.shardsOf(from).forEach(shard -> draft(shard).cleared.add(graph));
     record.empty(from).surveyed(Set.of(from), GraphHomes.EMPTY);
+    if (!catalog.mayHoldStrays(from)) {
+      record.tidy(from);
+    }
     catalog.homes().claims().stream().filter(claim -> claim.store() == from).forEach(record::claim);
   }
 

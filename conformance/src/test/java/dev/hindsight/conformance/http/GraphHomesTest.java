@@ -170,7 +170,14 @@ class GraphHomesTest {
     client.update("INSERT DATA { GRAPH <urn:doc:2> { <urn:later> <urn:p> <urn:o> } }").ok();
     assertEquals(1, quadsOf(client, "a"));
     cluster.close();
-    start();
+    cluster = new SmallCluster(folder.resolve("cluster"));
+    client = cluster.unreadyGateway(null, List.of(), List.of());
+    SmallCluster.await(
+        () -> {
+          int status = client.get("/data?graph=urn:doc:1").status();
+          assertNotEquals(404, status);
+          return status == 200;
+        });
     assertEquals(List.of(0L, 3L), List.of(quadsOf(client, "a"), quadsOf(client, "b")));
     assertEquals(1, client.rows("SELECT * { GRAPH <urn:doc:1> { ?s ?p ?o } }").size());
     assertEquals(2, client.rows("SELECT * { GRAPH <urn:doc:2> { ?s ?p ?o } }").size());

@@ -72,6 +72,14 @@ enum Route {
         };
   }
 
+  /** Whether the request may depend on which store a graph lives in. */
+  boolean usesHomes() {
+    return switch (this) {
+      case SPARQL, UPDATE, DATA, LOAD, ROLLBACK, CLAIM, EXPLAIN -> true;
+      default -> false;
+    };
+  }
+
   /** Whether the request changes tokens, plans or what is running. */
   boolean administers(Exchange exchange) {
     return (this == TOKENS || this == SHAPES || this == QUERIES) && !onlyReads(exchange);

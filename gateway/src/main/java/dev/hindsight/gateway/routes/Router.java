@@ -10,6 +10,7 @@ import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Router implements Consumer<Exchange> {
   private final Readiness readiness;
   private final Probes probes;
   private final AuditLog audit;
+  private final StrayGraphs strays;
   private final CopyRoutes copies;
   private final SparqlRoutes sparql;
   private final GraphRoutes graphs;
@@ -40,6 +42,7 @@ public final class Router implements Consumer<Exchange> {
       Probes probes,
       Metrics metrics,
       AuditLog audit,
+      StrayGraphs strays,
       Runnable tellGateways,
       String graphBase) {
     this.backend = backend;
@@ -48,6 +51,7 @@ public final class Router implements Consumer<Exchange> {
     this.readiness = readiness;
     this.probes = probes;
     this.audit = audit;
+    this.strays = strays;
 
     this.copies = copies;
     sparql = new SparqlRoutes(learner, forwarder, copies);
@@ -118,6 +122,9 @@ public final class Router implements Consumer<Exchange> {
   private void dispatch(Route route, Call call) {
     if (route.administers(call.exchange())) {
       WriteKind.administering(route, call.exchange()).check(call.exchange());
+    }
+    if (route.usesHomes()) {
+      strays.await(call.exchange());
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -39,19 +42,30 @@ public final class StrayGraphs {
   private static final Logger LOG = LoggerFactory.getLogger(StrayGraphs.class);
   private static final Duration TURN = Duration.ofMinutes(1);
   private static final Duration LONGEST = Duration.ofDays(1);
+
+  /** Then requests go on, so that a store that is down does not stop all others for good. */
+  private static final Duration MOST_GUARDED = Duration.ofMinutes(10);
+
+  private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Marks a store that has a stray left which only its operator can sort out. */
+  private static final String SEARCHED = "searched/v1/";
+
   private static final long RETRY_SECONDS = 2;
   private static final int BATCH_QUADS = 4096;
 
   private final Backend backend;
   private final EventExecutor loop;
   private final ScheduledExecutorService timer;
-  private final long awaitedUntilNanos;
+  private final long startNanos = System.nanoTime();
+  private volatile boolean open;
 
   /** What was found in each store, so that a repair that is tried again need not read it. */
   private final Map<Store, List<Term>> found = new HashMap<>();
 
   /** The mask of the stores that are dealt with. */
-  private volatile long done;
+  private long done;
 
   /**
    * Starts the search.
@@ -63,21 +77,46 @@ public final class StrayGraphs {
     this.backend = backend;
     this.loop = loop;
     this.timer = timer;
-    awaitedUntilNanos = System.nanoTime() + (place == 0 ? TURN.toNanos() : 0);
     searchIn(place * TURN.toSeconds());
   }
 
   /** Whether the gateway should not be called ready yet. */
   public boolean holdsBack() {
     Catalog catalog = backend.ledger().latest();
-    return System.nanoTime() - awaitedUntilNanos < 0
-        && catalog != null
-        && !suspects(catalog).isEmpty();
+    return catalog != null && !isOpen(catalog) && System.nanoTime() - startNanos < TURN.toNanos();
+  }
+
+  /** Keeps a request from taking a stray for a graph that does not exist. */
+  public void await(Exchange exchange) {
+    if (open) {
+      return;
+    }
+    Catalog catalog = backend.ledger().latest();
+    while (catalog == null || !isOpen(catalog)) {
+      if (System.nanoTime() - exchange.arrivalNanos() > REQUEST_PATIENCE.toNanos()) {
+        throw new HindsightException(
+            ErrorCode.NOT_READY, "stores are being searched for graphs after an upgrade");
+      }
+      if (catalog != null) {
+        Fiber.sleepNanos(POLL.toNanos());
+      }
+      catalog = exchange.await(backend.ledger().snapshot());
+    }
+  }
+
+  private boolean isOpen(Catalog catalog) {
+    if (!open
+        && (System.nanoTime() - startNanos > MOST_GUARDED.toNanos()
+            || suspects(catalog).stream()
+                .allMatch(store -> catalog.settings().containsKey(SEARCHED + store.id())))) {
+      open = true;
+    }
+    return open;
   }
 
   private List<Store> suspects(Catalog catalog) {
     return catalog.layout().liveStores().stream()
-        .filter(store -> catalog.mayHoldStrays(store.id()) && (done & store.mask()) == 0)
+        .filter(store -> catalog.mayHoldStrays(store.id()))
         .toList();
   }
 
@@ -98,6 +137,9 @@ public final class StrayGraphs {
   private boolean search() {
     boolean finished = true;
     for (Store store : suspects(snapshot())) {
+      if ((done & store.mask()) != 0) {
+        continue;
+      }
       try {
         if (!found.containsKey(store)) {
           found.put(store, straysOf(store, snapshot()));
@@ -156,6 +198,9 @@ public final class StrayGraphs {
       Fiber.await(backend.writer().write(write));
     } else {
       move(moved, catalog, write.withReads(new ReadSet(catalog.version(), read, yielding)));
+    }
+    if (tidied == 0) {
+      Fiber.await(backend.ledger().amend(new Change.Setting(SEARCHED + store.id(), "true")));
     }
     LOG.info("Store {} has been searched, and {} graphs given back", store.name(), homes.size());
   }
