@@ -10,3 +10,4 @@ Status: fixed
   An answer counts as long from 4 MiB of one shard. A load parses one long line at a time, and waits up to 20 s for room.
 - **Test.** `ReplicaMemoryTest.manyReadersOfLongLiteralsAreAnsweredOrRefused`, `ReplicaMemoryTest.functionsOfLongLiteralsAreAnsweredOrRefused`, `GatewayMemoryTest.loadsOfLongLiteralsAtOnceAreTakenOrRefusedAndTheirRowsStream`.
 - **Not enough at first.** With the charges alone, 7 of the 30 answers were broken off midway. An answer that has begun now sets room aside and may pass the limit by an eighth, a fragment waits for room between large pages, and a replica's refusal no longer ends such an answer. None was broken off in the five runs since.
+- **A fault of the fix.** A segment builder first waited for room for a long term. Large updates that had set that room aside then waited for their own builders, and 3 of 24 ran into their deadline in some rounds. A builder now takes room for one quad in any case (`SegmentBuilderTest`).

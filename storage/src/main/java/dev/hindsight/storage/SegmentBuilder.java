@@ -50,14 +50,17 @@ public final class SegmentBuilder implements AutoCloseable {
     }
   }
 
-  /** A quad with a long term may have to wait, since a segment cannot hold less than one. */
+  /**
+   * A segment cannot hold less than one quad. Waiting for room would be waiting for the very
+   * request that it builds for, and builders are few.
+   */
   private void makeRoom(long quadBytes) {
     long needed = COPIES_OF_LONG_QUAD * quadBytes;
     if (needed > LEAST_BYTES && !memory.tryResize(buffer.bytesHeld() + needed)) {
       if (!buffer.isEmpty()) {
         spill();
       }
-      memory.resizePatiently(needed);
+      memory.insist(needed);
     }
   }
 

@@ -108,8 +108,9 @@ class ShardStoreTest {
       for (int version = 2; version <= 40; version++) {
         store.apply(version, slide(50 + version));
         store.flush();
+        // Segments that pile up behind a slow merge would rightly be worth a large one.
+        store.awaitIdle();
       }
-      store.awaitIdle();
       List<Path> after = Quads.files(scratch.resolve("shard"));
       assertTrue(after.containsAll(before));
       assertEquals(before.size() + 1, after.size());
