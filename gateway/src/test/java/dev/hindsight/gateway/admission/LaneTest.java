@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a lane in simulated time, in front of a server that does 5,000 requests a second. */
 class LaneTest implements Lane.Clock {
@@ -372,6 +373,39 @@ class LaneTest implements Lane.Clock {
     rivals.enter("a", 0, 300 * SECOND);
     rivals.enter("a", 2 * SECOND, 8 * SECOND);
     assertEquals(11, rivals.waiting());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aNarrowLaneLetsInOnlyWhatItCanFinishInTime() {
+    Lane heavy = new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this);
+    long runNanos = 3 * SECOND / 2;
+    Lane.Ticket known = heavy.enter("a", 0, timeoutNanos);
+    now += runNanos;
+    known.leave();
+    timeoutNanos = 8 * runNanos;
+    for (long at = 0; at < 60 * SECOND; at += runNanos / 8) {
+      after(at, () -> runFor(runNanos, heavy));
+    }
+    run();
+
+    assertTrue(latencies("a", 0, 70).getMax() <= timeoutNanos, latencies("a", 0, 70).toString());
+    assertTrue(served.size() >= 80, served.size() + " served");
+  }
+
+  private void runFor(long nanos, Lane narrow) {
+    long arrival = now;
+    try {
+      Lane.Ticket ticket = narrow.enter("a", 0, timeoutNanos);
+      Runnable finish =
+          () -> {
+            served.add(new Served("a", arrival, now - arrival));
+            ticket.leave();
+          };
+      ticket.admitted().thenRun(() -> after(nanos, finish));
+    } catch (HindsightException _) {
+      refused.add("a");
+    }
   }
 
   @Test

@@ -27,6 +27,8 @@ import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.writer.Writer;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -43,6 +45,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through the lanes. Each test's steps run in the fiber of one real request. */
 class CallTest {
@@ -54,6 +57,7 @@ class CallTest {
   private final Admission admission = new Admission(server.loops());
   private final Backend backend;
   private volatile Function<Call, Object> steps = _ -> "";
+  private volatile Admission.Kind kind = Admission.Kind.LIGHT;
   private volatile long version = 1;
   private volatile double predictedMicros;
 
@@ -101,7 +105,7 @@ class CallTest {
 
   private void handle(Exchange exchange) {
     try (Call call = new Call(backend, exchange)) {
-      call.enter(Admission.Kind.LIGHT, "", Call.USUAL_TIMEOUT_MILLIS);
+      call.enter(kind, "", Call.USUAL_TIMEOUT_MILLIS);
       exchange.response().send(200, "text/plain", steps.apply(call).toString().getBytes(UTF_8));
     }
   }
@@ -111,8 +115,8 @@ class CallTest {
     return new String(server.send(server.request("/")).body(), UTF_8);
   }
 
-  private Lane lane(Admission.Kind kind) {
-    return admission.lane(kind, server.loops().next());
+  private Lane lane(Admission.Kind of) {
+    return admission.lane(of, server.loops().next());
   }
 
   private static Query admit(Call call) {
@@ -137,6 +141,42 @@ class CallTest {
         });
 
     assertEquals("2", ask(call -> admit(call).catalog().version()));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteDoesNotQueueWithQueries() throws Exception {
+    fill(lane(Admission.Kind.LIGHT));
+    kind = Admission.Kind.WRITE;
+    steps = _ -> "written";
+
+    assertEquals("written", new String(server.send(server.request("/?timeout=20")).body(), UTF_8));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aShapeThatTakesMoreTimeThanPredictedBecomesHeavy() throws Exception {
+    for (int run = 0; run < 3; run++) {
+      ask(
+          call -> {
+            admit(call);
+            for (int slice = 0; slice < 400; slice++) {
+              compute(1_000_000);
+              Fiber.breathe();
+            }
+            return "";
+          });
+    }
+
+    assertEquals("true", ask(call -> admit(call) != null && Fiber.isLong()));
+  }
+
+  private static void compute(long nanos) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long end = threads.getCurrentThreadCpuTime() + nanos;
+    while (threads.getCurrentThreadCpuTime() < end) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
@@ -252,9 +292,12 @@ class CallTest {
     return lane(Admission.Kind.LIGHT).running();
   }
 
-  /** Fills a store's lane with requests that are too old to expire. */
   private void congest(String store) {
-    Lane lane = admission.congested(store, server.loops().next());
+    fill(admission.congested(store, server.loops().next()));
+  }
+
+  /** With requests that are too old to expire. */
+  private static void fill(Lane lane) {
     for (int client = 0; client < 500; client++) {
       lane.enter(client, 2 * Lane.MOST_WAIT_NANOS, PATIENT_NANOS);
     }
