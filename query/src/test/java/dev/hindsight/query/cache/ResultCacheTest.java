@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultCacheTest {
   private static final List<String> QUERIES =
@@ -141,6 +142,23 @@ class ResultCacheTest {
         }
       }
       assertTrue(cache.hits() > 200, "hits: " + cache.hits());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLargeWriteOfOtherSubjectsKeepsAResultOfItsPredicate(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      ResultCache cache = cache(stores);
+      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
+      insert(stores, "o");
+      ask(stores, cache, text);
+      ask(stores, cache, text);
+
+      stores.insert(0, many(0, "p"));
+      ask(stores, cache, text);
+
+      assertEquals(1, cache.hits());
     }
   }
 
