@@ -10,6 +10,6 @@ Found by a tester of the fix for [replace-loses-graph-homes](replace-loses-graph
 
 **Test.** `GraphHomesTest.graphsThatAnEarlierReleaseLeftWithoutAHomeComeBackAtTheNextStart`.
 
-The wait ends ten minutes after the gateway's start, so that a store that is down does not stop all others for good. The fault can still show if the search takes longer.
+**Cost.** While a store that must be searched is down, the upgraded cluster serves no data. A limit of ten minutes was tried, and left the fault open after it.
 
 The first try never let requests through: moving a graph counts as emptying the store that it leaves, which made that a store to search.

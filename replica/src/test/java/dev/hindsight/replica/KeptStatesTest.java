@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeptStatesTest {
   private static final long GIB = 1 << 30;
@@ -55,6 +56,13 @@ class KeptStatesTest {
       assertEquals(left, kept.describe());
     }
     assertEquals(List.of(), Folders.list(folder));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aStateOutlastsANearlyFullDisk(@TempDir Path folder) throws IOException {
+    segment(folder.resolve("1-1"), "old", 1);
+    assertEquals("1", keptAt(folder, 4));
   }
 
   private static String keptAt(Path folder, long freeGib) throws IOException {

@@ -113,14 +113,22 @@ public final class BackupCommand implements Callable<Integer> {
     if (stores.values().stream().anyMatch(each -> each.path("emptied").asLong() > body.version())) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
     }
-    byte[] keys =
-        store == null
-            ? client
-                .json(client.request("/keys", "version", body.version()))
-                .required("keys")
-                .binaryValue()
-            : new byte[0];
+    byte[] keys = store == null ? keys(client, body.version()) : new byte[0];
     return Backup.of(body.version(), Files.size(data), stores, keys);
+  }
+
+  private static byte[] keys(GatewayClient client, long version) throws IOException {
+    try {
+      return transfer(() -> client.json(client.request("/keys", "version", version)))
+          .required("keys")
+          .binaryValue();
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      System.err.println("This gateway's release gives no idempotency keys; none are saved.");
+      return new byte[0];
+    }
   }
 
   /** Tells a broken transfer, which may pass, from a failure to write the file. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,12 @@ final class RestoredHomes {
     if (home == null) {
       home = unsavedHome(graph);
     }
-    if (only != null && !only.equals(home)) {
-      return false;
+    boolean taken = only == null || only.equals(home);
+    // One that is left out must not be of the replaced store, where it would be deleted.
+    if (taken || Objects.equals(only, presentHomes.apply(graph))) {
+      requireNotElsewhere(graph, home);
     }
-    requireNotElsewhere(graph, home);
-    return true;
+    return taken;
   }
 
   /** Backups of earlier releases may hold graphs that their manifest lacks. */

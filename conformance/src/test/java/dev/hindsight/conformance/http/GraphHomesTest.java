@@ -265,6 +265,18 @@ class GraphHomesTest {
   }
 
   @Test
+  void aStoreIsNotRestoredOverAGraphThatTheBackupGivesToAnother() throws Exception {
+    insert(client, "", "urn:g").ok();
+    assertEquals(0, run(client.url(), "backup", folder.resolve("saved")));
+    try (SmallCluster second = new SmallCluster(folder.resolve("second"))) {
+      Client target = second.gateway();
+      insert(target, "store=b", "urn:g").ok();
+      assertNotEquals(0, run(target.url(), "restore", "--store", "b", folder.resolve("saved")));
+      assertEquals(1, quadsOf(target, "b"));
+    }
+  }
+
+  @Test
   void storesAreRestoredOneByOneWithTheirPrefixes() throws Exception {
     insert(client, "", "urn:doc:ofA").ok();
     claim();

@@ -46,8 +46,13 @@ class LongUpdatesTest extends OnSmallCluster {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-    attempts.incrementAndGet();
-    meanwhile.run();
+    String request =
+        exchange.getRequestURI() + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    // After each answer the endpoint is asked for a count, within the same attempt.
+    if (!request.contains("hindsight_count")) {
+      attempts.incrementAndGet();
+      meanwhile.run();
+    }
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);
       exchange

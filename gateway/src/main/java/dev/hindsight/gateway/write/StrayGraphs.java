@@ -43,9 +43,6 @@ public final class StrayGraphs {
   private static final Duration TURN = Duration.ofMinutes(1);
   private static final Duration LONGEST = Duration.ofDays(1);
 
-  /** Then requests go on, so that a store that is down does not stop all others for good. */
-  private static final Duration MOST_GUARDED = Duration.ofMinutes(10);
-
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -106,9 +103,8 @@ public final class StrayGraphs {
 
   private boolean isOpen(Catalog catalog) {
     if (!open
-        && (System.nanoTime() - startNanos > MOST_GUARDED.toNanos()
-            || suspects(catalog).stream()
-                .allMatch(store -> catalog.settings().containsKey(SEARCHED + store.id())))) {
+        && suspects(catalog).stream()
+            .allMatch(store -> catalog.settings().containsKey(SEARCHED + store.id()))) {
       open = true;
     }
     return open;
@@ -147,11 +143,23 @@ public final class StrayGraphs {
         repair(store, requireNonNull(found.get(store)), snapshot());
         done |= store.mask();
       } catch (HindsightException failure) {
+        if (failure.code() == ErrorCode.BAD_REQUEST || failure.code() == ErrorCode.LIMIT_EXCEEDED) {
+          // The catalog has no room for the names. Waiting for that would stop the cluster for
+          // good.
+          LOG.warn("Store {} keeps its strays: {}", store.name(), failure.getMessage());
+          markSearched(store);
+          done |= store.mask();
+          continue;
+        }
         LOG.debug("Store {} will be searched later: {}", store.name(), failure.getMessage());
         finished = false;
       }
     }
     return finished;
+  }
+
+  private void markSearched(Store store) {
+    Fiber.await(backend.ledger().amend(new Change.Setting(SEARCHED + store.id(), "true")));
   }
 
   private Catalog snapshot() {
@@ -200,7 +208,7 @@ public final class StrayGraphs {
       move(moved, catalog, write.withReads(new ReadSet(catalog.version(), read, yielding)));
     }
     if (tidied == 0) {
-      Fiber.await(backend.ledger().amend(new Change.Setting(SEARCHED + store.id(), "true")));
+      markSearched(store);
     }
     LOG.info("Store {} has been searched, and {} graphs given back", store.name(), homes.size());
   }
