@@ -169,8 +169,6 @@ public sealed interface Command {
 
   /** An idempotency key as in {@link Commit}, and the version that its write got. */
   record UsedKey(String key, long version) {
-    /** Of a write that only the rebuild finishes. */
-    public static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
     public void encode(Encoder out) {
       out.string(key).number(version);

@@ -48,6 +48,12 @@ public record Dossier(
   public static final String LASTING_PREFIX = "revoked-root/";
 
   /**
+   * Once this setting has been acknowledged, the dossiers have proofs of all commits before it,
+   * which then outlive the ledger even if their own shards are down.
+   */
+  public static final Change.Setting PROVE = new Change.Setting("prove/v1", "all");
+
+  /**
    * What a node asks a member.
    *
    * @param homesThrough the mark of the homes that the node has, or {@link Mark#NONE} for all

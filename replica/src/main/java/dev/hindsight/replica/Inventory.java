@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
@@ -8,6 +10,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
 import dev.hindsight.storage.ShardView;
@@ -22,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * What one shard's folder holds, for rebuilding a ledger that has lost commits.
@@ -37,13 +42,15 @@ import java.util.function.IntFunction;
  * @param strays the siblings in its log that no replica of their own shards has applied
  * @param graphs with what follows, empty unless the contents were asked for
  * @param stagedGraphs those of the staged writes that were asked about
+ * @param stagedKeys their idempotency keys
  */
 record Inventory(
     ReplicaReport report,
     List<Stray> strays,
     FoundGraphs graphs,
     FoundGraphs stagedGraphs,
-    Map<Term, Spread> predicates) {
+    Map<Term, Spread> predicates,
+    Map<WriteId, String> stagedKeys) {
   private static final int ROWS = 4096;
 
   /** Of the keys that no dossier has yet. A node answers for all its shards in one message. */
@@ -76,6 +83,12 @@ record Inventory(
     List<Link> recent = new ArrayList<>();
     Deque<Command.UsedKey> keys = new ArrayDeque<>();
     Map<WriteId, WritePart> staged = new HashMap<>();
+    // With no commit since the last skip, its store may have been waived, and its keys be in no
+    // dossier.
+    long keysAfter =
+        survey.contents() && survey.keysAfter() - disk.applied() > Eras.GAP / 2
+            ? 0
+            : survey.keysAfter();
     disk.readLog(
         entry -> {
           entry.updateStaged(staged);
@@ -84,8 +97,7 @@ record Inventory(
             if (sought.contains(commit.link().id())) {
               recent.add(commit.link());
             }
-            if (commit.link().version() > survey.keysAfter()
-                && !commit.batch().idempotencyKey().isEmpty()) {
+            if (commit.link().version() > keysAfter && !commit.batch().idempotencyKey().isEmpty()) {
               keys.add(
                   new Command.UsedKey(commit.batch().idempotencyKey(), commit.link().version()));
               if (keys.size() > MOST_KEYS) {
@@ -97,20 +109,18 @@ record Inventory(
     long applied = disk.applied();
     Inventory inventory =
         new Inventory(
-            new ReplicaReport(shard, applied, recent, staged.keySet(), new ArrayList<>(keys)),
+            new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
             strays,
             new FoundGraphs(),
             new FoundGraphs(),
+            new HashMap<>(),
             new HashMap<>());
     if (survey.contents()) {
       inventory.add(disk.view(applied), inventory.graphs);
       for (WriteId id : survey.writes()) {
         WritePart batch = staged.get(id);
         if (batch != null && !batch.idempotencyKey().isEmpty()) {
-          inventory
-              .report
-              .keys()
-              .add(new Command.UsedKey(batch.idempotencyKey(), Command.UsedKey.UNKNOWN_VERSION));
+          inventory.stagedKeys.put(id, batch.idempotencyKey());
         }
         if (batch != null) {
           disk.preview(batch, view -> inventory.add(view, inventory.stagedGraphs));
@@ -118,6 +128,27 @@ record Inventory(
       }
     }
     return inventory;
+  }
+
+  /**
+   * Its report, with commits that are known from elsewhere, and the keys of those that it has
+   * staged.
+   */
+  ReplicaReport report(Collection<Link> committed) {
+    return new ReplicaReport(
+        report.shard(),
+        report.applied(),
+        List.copyOf(committed),
+        report.staged(),
+        Stream.concat(
+                report.keys().stream(),
+                committed.stream()
+                    .filter(link -> stagedKeys.containsKey(link.id()))
+                    .map(
+                        link ->
+                            new Command.UsedKey(
+                                requireNonNull(stagedKeys.get(link.id())), link.version())))
+            .toList());
   }
 
   private static void stageStrays(int shard, LocalShard disk, ReplicaRequest.Survey survey) {
@@ -184,6 +215,7 @@ record Inventory(
         .list(report.keys(), (_, key) -> key.encode(out));
     graphs.encode(out.list(strays, (_, stray) -> stray.encode(out)));
     stagedGraphs.encode(out);
+    out.list(stagedKeys.entrySet(), (_, key) -> key.getKey().encode(out.string(key.getValue())));
     out.number(predicates.size());
     predicates.forEach(
         (predicate, spread) -> {
@@ -207,7 +239,12 @@ record Inventory(
             in.list(Stray::decode),
             FoundGraphs.decode(in),
             FoundGraphs.decode(in),
+            new HashMap<>(),
             new HashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      String key = in.string();
+      inventory.stagedKeys.put(WriteId.decode(in), key);
+    }
     for (int left = in.count(); left > 0; left--) {
       inventory.predicates.put(
           in.term(), new Spread(Namespaces.decode(in), Namespaces.decode(in), in.number()));

@@ -162,14 +162,14 @@ public final class LedgerRebuild {
             .flatMap(report -> report.staged().stream())
             .collect(Collectors.toSet());
     List<Link> proven = proofs.links().stream().filter(link -> staged.contains(link.id())).toList();
-    List<WriteId> committed =
+    List<Link> links =
         Stream.concat(
                 proven.stream(),
                 reports(survey(new ReplicaRequest.Survey(true, false, List.copyOf(staged))))
                     .flatMap(report -> report.recent().stream()))
-            .map(Link::id)
             .distinct()
             .toList();
+    List<WriteId> committed = links.stream().map(Link::id).distinct().toList();
     List<Inventory> shards =
         inventories(
                 survey(
@@ -178,7 +178,7 @@ public final class LedgerRebuild {
             .toList();
     admin.rebuild(
         layout,
-        shards.stream().map(shard -> shard.report().knowing(proven)).toList(),
+        shards.stream().map(shard -> shard.report(links)).toList(),
         contents(layout, shards, dossier.homes()),
         settings.isEmpty()
             ? settings

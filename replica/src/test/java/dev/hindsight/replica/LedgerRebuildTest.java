@@ -51,6 +51,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerRebuildTest {
   private static final List<String> MEMBERS = List.of("ledger");
@@ -293,6 +294,55 @@ class LedgerRebuildTest {
         try (ReplicaServer x = replica("x")) {
           await(() -> !x.status().isEmpty() && x.ready());
           assertEquals(0, count(x, 1, RemoteLedger.connect(gateway, MEMBERS).snapshot().join()));
+        }
+      }
+    }
+  }
+
+  /** The other store has gone on, so its half has no place in its order any more. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteThatOnlyAWaivedStoreAppliedComesBackWhole() {
+    try (networks) {
+      Layout layout;
+      try (LedgerServer _ = ledger("lost");
+          ReplicaServer a = replica("a", true);
+          ReplicaServer b = replica("b");
+          Writer writer =
+              writer(
+                  LocalNetworks.filtered(
+                      gateway, (node, _, request) -> node.equals("b") || !isNews(request)))) {
+        await(a::ready);
+        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        ledger.amend(new LayoutChange.AddStore("right", List.of(List.of("b")))).join();
+        await(() -> !b.status().isEmpty() && b.ready());
+        layout = ledger.snapshot().join().layout();
+        writer.write(
+            insert(
+                Stream.concat(
+                        quads(LocalCluster.LEFT, 0, 3).stream(),
+                        quads(LocalCluster.RIGHT, 0, 3).stream())
+                    .toList()));
+        await(() -> b.status().getFirst().appliedVersion() > 0);
+      }
+      try (LedgerServer empty = ledger("empty");
+          ReplicaServer a = replica("a");
+          Writer writer = writer(gateway)) {
+        await(() -> !new LedgerAdmin(gateway, MEMBERS).statuses().isEmpty());
+        LedgerRebuild.run(
+            gateway,
+            MEMBERS,
+            layout,
+            new LedgerRebuild.Absent(Set.of(), Set.of("right")),
+            List.of());
+        await(a::ready);
+        writer.write(insert(quads(LocalCluster.LEFT, 10, 11))).join();
+        try (ReplicaServer b = replica("b")) {
+          await(() -> empty.state().contains("a rebuild"));
+          LedgerRebuild.run(gateway, MEMBERS, layout, LedgerRebuild.Absent.NONE, List.of());
+          Catalog catalog = RemoteLedger.connect(gateway, MEMBERS).snapshot().join();
+          await(() -> a.ready() && !b.status().isEmpty() && b.ready());
+          assertEquals(count(b, 1, catalog) + 1, count(a, 0, catalog));
         }
       }
     }

@@ -11,6 +11,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Waivers;
 import dev.hindsight.wire.Network;
@@ -21,19 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which commits this process knows to be synced by a majority of their shard, and so to outlive the
  * ledger. It learns that from its own writes, by asking the voters, and from the ledger, which
- * still knows it when they are down. It must hear every change. Thread-safe.
+ * still knows it when they are down. Failing that, it has other stores note the commits. It must
+ * hear every change. Thread-safe.
  */
 public final class Confirmations implements CommitListener {
   private static final int PREDICATE_BUCKETS = 256;
   private static final long ASK_LEDGER_MILLIS = 50;
   private static final long ANSWER_MILLIS = 500;
   private static final long RETRY_MILLIS = 100;
+  private static final long PROVE_AGAIN_MILLIS = 1_000;
 
   /** It stops asking this long after a reader last wanted to know. */
   private static final long INTEREST_MILLIS = 10_000;
@@ -47,6 +51,7 @@ public final class Confirmations implements CommitListener {
   private final Laggards laggards = new Laggards();
   private final Map<Integer, Long> unreported = new HashMap<>();
   private volatile OfShard[] shards = {};
+  private final AtomicBoolean proving = new AtomicBoolean();
   private volatile long waived;
   private volatile boolean closed;
 
@@ -160,6 +165,26 @@ public final class Confirmations implements CommitListener {
     ledger.submitPatiently(new Command.Confirmed(commits));
   }
 
+  /** For when voters are silent: has the nodes of another store note all commits so far. */
+  private void prove() {
+    Catalog catalog = ledger.latest();
+    if (catalog == null || !proving.compareAndSet(false, true)) {
+      return;
+    }
+    ledger
+        .amend(Dossier.PROVE)
+        .whenComplete(
+            (_, failure) -> {
+              timers.after(PROVE_AGAIN_MILLIS, () -> proving.set(false));
+              if (failure == null) {
+                long unknown = Waivers.in(catalog);
+                catalog.layout().shards().stream()
+                    .filter(shard -> (unknown >>> shard.store() & 1) == 0)
+                    .forEach(shard -> shards[shard.id()].reach(catalog.lastCommit(shard.id())));
+              }
+            });
+  }
+
   void close() {
     closed = true;
   }
@@ -259,7 +284,14 @@ public final class Confirmations implements CommitListener {
                   reach(commit);
                   ask();
                 } else {
-                  timers.after(RETRY_MILLIS, this::ask);
+                  timers.after(
+                      RETRY_MILLIS,
+                      () -> {
+                        if (confirmed < commit) {
+                          prove();
+                        }
+                        ask();
+                      });
                 }
               });
     }

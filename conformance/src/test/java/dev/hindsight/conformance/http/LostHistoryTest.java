@@ -245,6 +245,9 @@ class LostHistoryTest {
       assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
       client.update("INSERT DATA { <urn:s> <urn:p> 3 }").ok();
+      assertEquals(
+          503,
+          client.update("INSERT DATA { GRAPH <urn:perhaps-of-b> { <urn:s> <urn:p> 5 } }").status());
     }
     try (SmallCluster cluster = new SmallCluster(folder)) {
       if (old) {
@@ -296,8 +299,9 @@ class LostHistoryTest {
   /**
    * The write is in the ledger and in the serving copy, and its one replica has not heard of it.
    */
-  @Test
-  void aQuerySeesNoWriteThatOnlyTheLedgerKnows() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuerySeesNoWriteThatOnlyTheLedgerKnows(boolean anotherStoreIsUp) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       client
@@ -311,7 +315,7 @@ class LostHistoryTest {
                       client
                           .get("/sparql?cache=off&query=" + Client.encode(ALL))
                           .header("Hindsight-Served")));
-      cluster.networks.stop("b");
+      (anotherStoreIsUp ? List.of("b") : List.of("a", "b")).forEach(cluster.networks::stop);
       LedgerClient ledger = cluster.ledger();
       Layout layout = SmallCluster.LAYOUT;
       Quad quad =
@@ -337,11 +341,19 @@ class LostHistoryTest {
           Outcome.Committed.class,
           ledger.submit(new Command.Commit(record, layout.epoch(), List.of(), null, "")).join());
 
-      assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
+      if (!anotherStoreIsUp) {
+        assertEquals("503 STORE_UNREACHABLE", client.query(ALL).problem());
+        assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:r> ?o }"));
+        return;
+      }
+      SmallCluster.await(() -> client.query(ALL).status() == 200);
+      assertEquals(List.of("1", "urn:unsafe"), client.rows(ALL).stream().sorted().toList());
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      rebuild(cluster);
       assertEquals(
-          503, client.update("INSERT { <urn:s> <urn:q> ?o } WHERE { ?s <urn:p> ?o }").status());
-      assertEquals(List.of("0"), client.rows("SELECT ?o { ?s <urn:q> ?o }"));
-      assertEquals(List.of("1"), client.rows("SELECT ?o { ?s <urn:r> ?o }"));
+          List.of("1", "urn:unsafe"), cluster.gateway().rows(ALL).stream().sorted().toList());
     }
   }
 }

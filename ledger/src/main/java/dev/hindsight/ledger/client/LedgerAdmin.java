@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * An operator's commands to the members themselves, for when the ledger will not start. They block.
@@ -52,13 +51,11 @@ public final class LedgerAdmin {
    * @param keys the idempotency keys of its last commits
    */
   public record ReplicaReport(
-      int shard, long applied, List<Link> recent, Set<WriteId> staged, List<Command.UsedKey> keys) {
-    /** The same with further commits, of which it knows from elsewhere. */
-    public ReplicaReport knowing(List<Link> more) {
-      return new ReplicaReport(
-          shard, applied, Stream.concat(recent.stream(), more.stream()).toList(), staged, keys);
-    }
-  }
+      int shard,
+      long applied,
+      List<Link> recent,
+      Set<WriteId> staged,
+      List<Command.UsedKey> keys) {}
 
   private final MemberCalls members;
 

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Dossier;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,14 @@ final class Facts {
   private long forgottenThrough;
   private long last;
   private long lastKeyed;
+  private long lastProving;
   private long bytes;
 
   /** Of those up to this one, nothing more is known. */
   Facts(long last) {
     this.last = last;
     forgottenThrough = last;
+    lastProving = last;
     lastKeyed = last;
   }
 
@@ -49,12 +52,18 @@ final class Facts {
     }
   }
 
+  /** See {@link Dossier#PROVE}. */
+  long lastProving() {
+    return lastProving;
+  }
+
   long last() {
     return last;
   }
 
   /** Notes a change if it is a fact. */
   void weigh(Change change, Catalog before, Catalog after) {
+    lastProving = change.equals(Dossier.PROVE) ? after.version() : lastProving;
     if (change instanceof CommitRecord record && after.homes() != before.homes()) {
       Encoder out = new Encoder();
       new CommitRecord(record.id(), new int[0], record.graphs(), List.of(), 0).encode(out);

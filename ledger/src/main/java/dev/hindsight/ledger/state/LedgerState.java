@@ -129,6 +129,7 @@ public final class LedgerState {
     Dossier.Proofs proofs =
         request.proofs()
                 || catalog.wasEmptiedAfter(had.version())
+                || facts.lastProving() > had.version()
                 || (keysHad != null && facts.lastKeyed() > keysHad.version())
             ? proofs()
             : null;
@@ -167,7 +168,9 @@ public final class LedgerState {
         ShardHistory history = histories.get(shard.id());
         long confirmed = Math.max(history.confirmed(), history.truncatedThrough());
         proofs.links().addAll(history.after(confirmed));
-        proofs.carried().putAll(unstaged.after(shard.id(), confirmed));
+        proofs
+            .carried()
+            .putAll(unstaged.after(shard.id(), confirmed, UnstagedWrites.MOST_BYTES_PER_SHARD));
       }
     }
     return proofs;
@@ -344,6 +347,12 @@ public final class LedgerState {
                   + (mostContentBytes >> 20)
                   + " MiB"));
     }
+    if (waived != 0 && (next.homes() != catalog.homes() || !commit.homeless().isEmpty())) {
+      // It may be the home of a graph that seems to have none.
+      return new Refused(
+          Reason.NOT_SETTLED,
+          Waivers.explain(catalog.layout().store(Long.numberOfTrailingZeros(waived))));
+    }
     facts.weigh(record, catalog, next);
     advanceTo(next);
     long version = catalog.version();
@@ -407,6 +416,9 @@ public final class LedgerState {
   }
 
   private Outcome amend(WriteId id, Change change) {
+    if (change.equals(Dossier.PROVE) && !provesAll(proofs())) {
+      return abort(id, new Refused(Reason.NOT_SETTLED, "too many commits are unconfirmed"));
+    }
     if (change instanceof CommitRecord) {
       return invalid("a write needs holders");
     }
@@ -657,13 +669,7 @@ public final class LedgerState {
     if (renewal != null) {
       settled.remember(renewal.keys(), version -> version);
     }
-    for (Command.UsedKey used : restore.keys()) {
-      if (used.version() != Command.UsedKey.UNKNOWN_VERSION) {
-        settled.used(used.key(), used.version());
-      } else if (settled.outcome(used.key()) == null) {
-        settled.used(used.key(), catalog.version());
-      }
-    }
+    restore.keys().forEach(used -> settled.used(used.key(), used.version()));
     return DONE;
   }
 

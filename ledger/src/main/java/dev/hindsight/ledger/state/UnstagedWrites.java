@@ -85,11 +85,15 @@ final class UnstagedWrites {
 
   /** The data of a shard's first writes after a version. It changes nothing. */
   Map<WriteId, byte[]> after(int shard, long version) {
+    return after(shard, version, BYTES_PER_REPLY);
+  }
+
+  Map<WriteId, byte[]> after(int shard, long version, long mostBytes) {
     Map<WriteId, byte[]> found = new HashMap<>();
     long weight = 0;
     for (Write write :
         shards.getOrDefault(shard, new OfShard()).byVersion.tailMap(version, false).values()) {
-      if (weight >= BYTES_PER_REPLY) {
+      if (weight >= mostBytes) {
         break;
       }
       found.put(write.id, write.carried);
