@@ -103,7 +103,13 @@ public final class BulkLoad {
     graphs = new LoadGraphs(claims, catalog, rest);
     limits = new LoadLimits(catalog, graphs);
     uploads =
-        new Uploads(workshop.network(), workshop.waiters(), committer, committer.laggards(), id);
+        new Uploads(
+            workshop.network(),
+            workshop.waiters(),
+            committer,
+            committer.laggards(),
+            file -> file.toFile().getUsableSpace(),
+            id);
     runSlots = workshop.runSlots();
     folder = workshop.enter(this, id);
     keepAlive();

@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,11 +73,19 @@ final class Uploads {
   private final Set<Integer> shards = ConcurrentHashMap.newKeySet();
   private final Set<Transfer> unfinished = ConcurrentHashMap.newKeySet();
   private final Deque<Segment> kept = new ArrayDeque<>();
+  private final ToLongFunction<Path> roomAt;
   private long keptBytes;
   private volatile long endMillis = Long.MAX_VALUE;
   private volatile boolean stopped;
 
-  Uploads(Network network, Executor threads, Layouts layouts, Laggards laggards, long load) {
+  Uploads(
+      Network network,
+      Executor threads,
+      Layouts layouts,
+      Laggards laggards,
+      ToLongFunction<Path> roomAt,
+      long load) {
+    this.roomAt = roomAt;
     this.network = network;
     this.threads = threads;
     this.layouts = layouts;
@@ -107,7 +116,7 @@ final class Uploads {
   private synchronized void keep(Segment segment) {
     kept.add(segment);
     keptBytes += segment.file.length();
-    long room = segment.path.toFile().getUsableSpace();
+    long room = roomAt.applyAsLong(segment.path);
     while (keptBytes > room) {
       Segment oldest = kept.remove();
       keptBytes -= oldest.file.length();

@@ -19,9 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UploadsTest {
   private static final Layout LAYOUT =
@@ -60,7 +63,8 @@ class UploadsTest {
   }
 
   private static SegmentFile send(Path file, Voter voter) {
-    return new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), 1).send(0, file);
+    return new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), _ -> Long.MAX_VALUE, 1)
+        .send(0, file);
   }
 
   private static void assertBlamesTheGateway(Path file, Voter voter) {
@@ -80,6 +84,27 @@ class UploadsTest {
     Path file = segment();
     damage(file);
     assertBlamesTheGateway(file, willing);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFileThatTheGatewayHadNoRoomToKeepStillReachesANewVoter() {
+    AtomicReference<Layout> layout = new AtomicReference<>(LAYOUT);
+    AtomicInteger calls = new AtomicInteger();
+    Voter any =
+        new Voter(
+            () -> {
+              calls.incrementAndGet();
+              return CompletableFuture.completedFuture(new byte[0]);
+            });
+    Uploads uploads = new Uploads(any, Runnable::run, layout::get, new Laggards(), _ -> 0, 1);
+    uploads.send(0, segment());
+    layout.set(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("heir")))));
+    calls.set(0);
+
+    uploads.followMoves();
+
+    assertTrue(calls.get() > 0);
   }
 
   @Test

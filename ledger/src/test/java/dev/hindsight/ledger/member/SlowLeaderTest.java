@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each fault lasts until a write has committed, so a ledger that waits for it hangs the test. */
 @Isolated("Ratis' hooks are global")
@@ -112,6 +114,20 @@ final class SlowLeaderTest {
       awaitCommit(ledger);
     } finally {
       CodeInjectionForTesting.remove(VOTE_IS_ASKED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLeaderThatCannotSyncDoesNotCountAsTakingCommands() {
+    StallingLogs logs = new StallingLogs();
+    try (TestLedger ledger = new TestLedger(root, 1);
+        logs) {
+      ledger.write(1);
+      logs.freeze("l0");
+      ledger.client.amend(new Change.Setting("marker", "set")).exceptionally(_ -> 0L).join();
+
+      assertFalse(ledger.client.takesCommands().join());
     }
   }
 
