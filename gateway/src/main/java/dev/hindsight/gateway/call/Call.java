@@ -139,8 +139,8 @@ public final class Call implements AutoCloseable {
   }
 
   /** See {@link LanePosition#screen}. */
-  public void screen() {
-    position.screen();
+  public void screen(Admission.Kind kind) {
+    position.screen(kind);
   }
 
   /** Refuses a write that might not finish in time, unless it is too late for that. */

@@ -33,17 +33,12 @@ final class LanePosition implements Congestion {
 
   /** Takes a place or is refused, runs {@code placed}, and waits its turn. */
   void enter(Admission.Kind kind, long millis, Runnable placed) {
-    // A write queues with the queries first, so that a surge sheds the same share of both.
-    boolean write = kind == Admission.Kind.WRITE;
     timeoutMillis = millis;
-    ticket = ticketFor(lane(write ? Admission.Kind.LIGHT : kind), ageNanos());
+    ticket = ticketFor(lane(kind), ageNanos());
     light = kind == Admission.Kind.LIGHT;
     exchange.response().whenStalled(this::standAside);
     placed.run();
     awaitTurn(ticket);
-    if (write) {
-      moveTo(lane(kind));
-    }
     Fiber.queueUp();
   }
 
@@ -71,11 +66,11 @@ final class LanePosition implements Congestion {
   }
 
   /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
-  void screen() {
+  void screen(Admission.Kind kind) {
     if (!mayRefuse()) {
       return;
     }
-    Lane lane = lane(Admission.Kind.LIGHT);
+    Lane lane = lane(kind);
     try {
       lane.screen(client);
     } catch (HindsightException refusal) {

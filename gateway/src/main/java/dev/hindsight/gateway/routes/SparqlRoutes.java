@@ -57,12 +57,17 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
               .formatted(QUERY_TYPE, UPDATE_TYPE, Exchange.FORM));
     }
     if (!exchange.hasArrived()) {
-      call.screen();
+      // A form may hold either, and is screened once it has been read.
+      if (route == Route.UPDATE || type.equals(UPDATE_TYPE)) {
+        call.screen(Admission.Kind.WRITE);
+      } else if (!type.equals(Exchange.FORM)) {
+        call.screen(Admission.Kind.LIGHT);
+      }
     }
     byte[] body = exchange.bytes();
     if (type.equals(Exchange.FORM)) {
       if (Arrays.mismatch(body, QUERY_FIELD) == QUERY_FIELD.length) {
-        call.screen();
+        call.screen(Admission.Kind.LIGHT);
       }
       exchange.addForm(body);
     }

@@ -144,7 +144,6 @@ class CallTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aWriteDoesNotQueueWithQueries() throws Exception {
     fill(lane(Admission.Kind.LIGHT));
     kind = Admission.Kind.WRITE;
