@@ -185,6 +185,7 @@ public final class Lane {
   private final Size size;
   private final Clock clock;
   private final Pace pace;
+  private final RecentRuns recent = new RecentRuns();
   private final ArrivalRate demand;
   private final Width width;
   private final RefusalSpacing spacing;
@@ -239,7 +240,7 @@ public final class Lane {
       queuedSinceNanos = now;
     }
     ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(patienceNanos, now);
-    if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now))) {
+    if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now) && expectedWaitNanos(client) <= patienceNanos)) {
       throw shed(now);
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
@@ -340,6 +341,17 @@ public final class Lane {
         || now - queues.firstEntry().getValue().element().sinceNanos <= (long) nanos;
   }
 
+  /** For a lane that does not shed, whose requests are long and whose width is fixed. */
+  private double expectedWaitNanos(Object client) {
+    if (size.sheds()) {
+      return 0;
+    }
+    ArrayDeque<Ticket> own = queues.get(client);
+    int turns = own == null ? 1 : own.size() + 1;
+    int ahead = queues.values().stream().mapToInt(each -> Math.min(each.size(), turns)).sum();
+    return (ahead + 1.0) * (double) recent.medianNanos() / size.width();
+  }
+
   private boolean hasRoom(Object client, long now) {
     long wanted =
         isShedding(now)
@@ -438,6 +450,9 @@ public final class Lane {
     if (ticket.state == State.RUNNING || ticket.state == State.SLOW) {
       long now = clock.nanos();
       pace.countOne(ticket.sinceNanos, now);
+      if (!size.sheds()) {
+        recent.add(now - ticket.sinceNanos);
+      }
       quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
       width.finished(
           ticket.isHeldUp() || (size.sheds() && now - ticket.sinceNanos > ticket.lateAfterNanos));

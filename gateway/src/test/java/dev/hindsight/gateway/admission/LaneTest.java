@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a lane in simulated time, in front of a server that does 5,000 requests a second. */
 class LaneTest implements Lane.Clock {
@@ -376,7 +375,6 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aNarrowLaneLetsInOnlyWhatItCanFinishInTime() {
     Lane heavy = new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this);
     long runNanos = 3 * SECOND / 2;
