@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each query comes from a gateway of its own, so only the replica can tell that it is behind. */
 class OverloadedStoreTest {
@@ -96,8 +95,17 @@ class OverloadedStoreTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aReplicaThatIsFarBehindRefusesMoreOfTheSame() {
+    assertRefusesOnceBehind();
+  }
+
+  @Test
+  void aStoreWithOneCopyBusyAndOneDownIsOverloaded() {
+    federation.kill("s0-b");
+    assertRefusesOnceBehind();
+  }
+
+  private void assertRefusesOnceBehind() {
     List<CompletableFuture<ErrorCode>> inHand =
         Stream.generate(() -> failureOfOne(10_000)).limit(8).toList();
     ErrorCode last;

@@ -70,6 +70,7 @@ final class FragmentRun extends ShardRun {
   private final Fragment fragment;
   private final long expectedBytes;
   private final Cursors cursors;
+  private final Backlog.Entry entry;
   private final Deadline deadline;
   private final @Nullable Footprint footprint;
   private Encoder body = Encoder.SPARES.borrow();
@@ -98,6 +99,7 @@ final class FragmentRun extends ShardRun {
       Deadline deadline,
       @Nullable Footprint footprint,
       Cursors cursors,
+      Backlog.Entry entry,
       MemoryAccount account,
       Demand first) {
     super(
@@ -116,6 +118,7 @@ final class FragmentRun extends ShardRun {
     this.deadline = deadline;
     this.footprint = footprint;
     this.cursors = cursors;
+    this.entry = entry;
     demand = first;
   }
 
@@ -169,6 +172,7 @@ final class FragmentRun extends ShardRun {
   @Override
   protected void breathe() {
     if (System.nanoTime() - pageStartNanos > PAGE_NANOS) {
+      entry.computes();
       turnPage();
     } else {
       deadline.check();

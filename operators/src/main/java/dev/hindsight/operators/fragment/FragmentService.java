@@ -30,16 +30,20 @@ public final class FragmentService implements Network.Handler {
 
   private record Id(long high, long low) {}
 
-  private record Compiled(Fragment fragment, Operator operator, int parameterCount, int bytes) {}
+  /** Runs that cost about the same, and share one thread. */
+  private record Alike(Id fragment, int shard, EventExecutor loop) {}
+
+  private record Compiled(Id id, Fragment fragment, Operator operator, int parameterCount, int bytes) {}
 
   private final ShardViews shards;
   private final MemoryAccount account;
   private final Cursors cursors = new Cursors();
+  private final Backlog backlog = new Backlog();
   private final Cache<Id, Compiled> compiled =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHED_FRAGMENT_BYTES)
-          .<Id, Compiled>weigher((_, entry) -> entry.bytes())
+          .<Id, Compiled>weigher((_, code) -> code.bytes())
           .build();
 
   private FragmentService(ShardViews shards, MemoryAccount account) {
@@ -92,13 +96,15 @@ public final class FragmentService implements Network.Handler {
       parameters[index] = Term.wrap(in.bytes());
     }
     EventExecutor loop = requireNonNull(Fiber.currentLoop(), "requests arrive on an event loop");
+    Backlog.Entry entry =
+        backlog.admit(new Alike(code.id(), header.shard(), loop), header.millisLeft());
     Fiber.start(
         loop,
         () -> {
           if (header.ofLongQuery()) {
             Fiber.becomeLong();
           }
-          try (ShardView view =
+          try (entry; ShardView view =
               Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
             FragmentRun run =
                 new FragmentRun(
@@ -110,6 +116,7 @@ public final class FragmentService implements Network.Handler {
                     deadline,
                     footprint,
                     cursors,
+                    entry,
                     account,
                     first);
 
@@ -131,6 +138,7 @@ public final class FragmentService implements Network.Handler {
       Fragment fragment = Fragment.read(new Decoder(form.array(), form.offset(), form.length()));
       known =
           new Compiled(
+              id,
               fragment,
               fragment.keys().length == 0
                   ? Operators.compileFor(fragment.plan(), fragment.outputs())

@@ -278,6 +278,7 @@ final class ShardCall {
     }
     tried = 1L << chosen;
     passes = 1;
+    lastFailure = null;
     if (delivered == null) {
       delivered = new Delivered(fragment, run.federation().scratch());
     } else if (winner.opens) {
@@ -308,7 +309,10 @@ final class ShardCall {
     }
     run.query().deadline().check();
     disturbed();
-    lastFailure = failure;
+    // A copy that is only busy says more of the store than one that is down.
+    if (!isBusy()) {
+      lastFailure = failure;
+    }
     gettingReady |= failure.code() == ErrorCode.NOT_READY;
     if (failure.code() == ErrorCode.MEMORY_LIMIT) {
       throw new CutShort(failure.code(), failure.getMessage());
@@ -326,16 +330,21 @@ final class ShardCall {
     run.disturbed();
   }
 
+  private boolean isBusy() {
+    return lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED;
+  }
+
   private void failOver(long now) {
     if (askAnother(now)) {
       return;
     }
     HindsightException failure = requireNonNull(lastFailure);
-    if (failure.code() == ErrorCode.OVERLOADED) {
+    if (isBusy()) {
       if (run.query().congestion().mayRefuse()) {
         throw failure;
       }
       passes++;
+      lastFailure = null;
     } else if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
       throw unreachable(failure.getMessage());
     }
