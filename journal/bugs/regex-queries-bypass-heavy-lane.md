@@ -1,9 +1,10 @@
 # Slow REGEX queries never counted as heavy
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of overload.
 - **How it showed.** One client's queries of 2 to 3 s filled the light lane, and over 70% of others' look-ups and writes got 429.
 - **Cause.** A query was judged only by its predicted work, which leaves out functions.
-- **Fix.** None yet.
-- **Test.** `CallTest.aShapeThatTakesMoreTimeThanPredictedBecomesHeavy`, marked as expected to fail.
+- **Fix.** A gateway keeps a running mean of the processor time that each slow shape took on it (`ShapeCosts`). A query is heavy if that or the prediction is over 100 ms.
+- **Test.** `CallTest.aShapeThatTakesMoreTimeThanPredictedBecomesHeavy`
+- **Notes.** A shape's first runs are still light, until two have ended. Time that replicas spend in functions is not counted; they refuse for themselves when they are behind.

@@ -118,6 +118,11 @@ public final class Fiber extends Continuation {
         && LoopShare.of(fiber.loop).hasShortWork(System.nanoTime());
   }
 
+  /** For how long the calling fiber had computed when it last gave up its loop. */
+  public static long usedNanos() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.usedNanos : 0;
+  }
+
   /** The event loop that the caller is on, if any. */
   public static @Nullable EventExecutor currentLoop() {
     return ThreadExecutorMap.currentExecutor();
@@ -208,7 +213,7 @@ public final class Fiber extends Continuation {
   }
 
   private void step() {
-    long coreBefore = usedNanos > METERED_NANOS && !isLong ? THREADS.getCurrentThreadCpuTime() : -1;
+    long coreBefore = usedNanos > METERED_NANOS && usedNanos <= LONG_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
     wokenNanos = System.nanoTime();
     run();
     long now = System.nanoTime();

@@ -42,6 +42,7 @@ public final class Admission {
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final WriteGate writes = new WriteGate(System.nanoTime());
   private final MemoryTurn memoryTurn = new MemoryTurn();
+  private final ShapeCosts costs = new ShapeCosts();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
 
@@ -89,6 +90,10 @@ public final class Admission {
 
   public MemoryTurn memoryTurn() {
     return memoryTurn;
+  }
+
+  public ShapeCosts costs() {
+    return costs;
   }
 
   public WriteGate writes() {

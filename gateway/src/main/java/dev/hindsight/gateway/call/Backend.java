@@ -31,4 +31,8 @@ public record Backend(
     Fetcher fetcher,
     Executor workers,
     Executor parsers,
-    Path scratch) {}
+    Path scratch) {
+  public boolean isHeavy(Query query) {
+    return admission.costs().isHeavy(query.shape().id(), predictedMicros.applyAsDouble(query));
+  }
+}

@@ -63,6 +63,8 @@ public final class Call implements AutoCloseable {
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final LanePosition position;
   private boolean heavy;
+  private @Nullable String admittedShape;
+  private long usedBeforeNanos;
   private volatile String text = "";
   private volatile String shape = "";
 
@@ -213,11 +215,11 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * Moves to the lane of heavy queries if this one is predicted to belong there, and says whether
+   * Moves to the lane of heavy queries if this one is expected to belong there, and says whether
    * it had to wait.
    */
   public boolean weigh(Query query) {
-    if (heavy || backend.predictedMicros().applyAsDouble(query) <= Admission.HEAVY_MICROS) {
+    if (heavy || !backend.isHeavy(query)) {
       return false;
     }
     heavy = true;
@@ -230,7 +232,10 @@ public final class Call implements AutoCloseable {
    */
   public Query admit(ParsedQuery parsed, Dataset dataset) {
     Query query = query(parsed, dataset, null);
-    if (!weigh(query)) {
+    boolean waited = weigh(query);
+    admittedShape = query.shape().id();
+    usedBeforeNanos = Fiber.usedNanos();
+    if (!waited) {
       return query;
     }
     renewCatalog();
@@ -345,6 +350,9 @@ public final class Call implements AutoCloseable {
   public void close() {
     if (deadline != null) {
       backend.running().remove(this);
+    }
+    if (admittedShape != null) {
+      backend.admission().costs().ran(admittedShape, Fiber.usedNanos() - usedBeforeNanos);
     }
     position.leave();
   }

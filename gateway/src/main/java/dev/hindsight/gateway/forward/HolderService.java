@@ -106,7 +106,7 @@ public final class HolderService implements Network.Handler {
       Outcome miss = miss(query);
       if (miss == null
           && kind != Forward.Kind.EXPLAIN
-          && backend.predictedMicros().applyAsDouble(query) > Admission.HEAVY_MICROS) {
+          && backend.isHeavy(query)) {
         requireNonNull(ticket).moveOn();
         enter(Admission.Kind.HEAVY);
         Fiber.becomeLong();
@@ -123,7 +123,12 @@ public final class HolderService implements Network.Handler {
       }
       Encoder packed = Encoder.SPARES.borrow();
       RowWriter rows = new RowWriter(packed);
-      backend.runner().run(query, rows);
+      long usedBeforeNanos = Fiber.usedNanos();
+      try {
+        backend.runner().run(query, rows);
+      } finally {
+        backend.admission().costs().ran(query.shape().id(), Fiber.usedNanos() - usedBeforeNanos);
+      }
       byte[] answer = rows.after(reply(Outcome.ANSWERED).number(version));
       Encoder.SPARES.giveBack(packed);
       return answer;

@@ -45,7 +45,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through the lanes. Each test's steps run in the fiber of one real request. */
 class CallTest {
@@ -153,7 +152,6 @@ class CallTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShapeThatTakesMoreTimeThanPredictedBecomesHeavy() throws Exception {
     for (int run = 0; run < 3; run++) {
       ask(
