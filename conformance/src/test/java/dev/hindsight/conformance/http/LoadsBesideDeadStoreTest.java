@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dead store fails only the uploads that need it. */
 @Timeout(180)
@@ -19,7 +18,6 @@ class LoadsBesideDeadStoreTest {
       Pattern.compile("hindsight_requests_running\\{.*\"load\".*} 4\\.0");
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void uploadsThatWaitForADeadStoreHoldUpNoneToAnother(@TempDir Path folder) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateway();

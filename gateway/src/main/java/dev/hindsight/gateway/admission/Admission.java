@@ -24,6 +24,10 @@ public final class Admission {
   private static final Lane.Size QUICK = new Lane.Size(96, 192, 4096, WAIT_SHARE);
   private static final Lane.Size CONGESTED = new Lane.Size(24, 72, 1024, WAIT_SHARE);
   private static final Lane.Size LOADS = new Lane.Size(4, 0, 256, 0.5);
+
+  /** Wider than one store's lane, so that a dead store cannot fill it. */
+  private static final Lane.Size ALL_LOADS = new Lane.Size(5, 0, 256, 0.5);
+
   private static final Lane.Size CONTENDED = new Lane.Size(1, 0, 1024, WAIT_SHARE);
   private static final int HEAVY_ROOM = 32;
   private static final int CONTENDED_LANES = 16;
@@ -45,15 +49,17 @@ public final class Admission {
   private final ShapeCosts costs = new ShapeCosts();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
+  private final Map<Integer, Lane> storeLoads = new ConcurrentHashMap<>();
+  private final Lane.Clock shared;
 
   public Admission(EventExecutorGroup loops) {
-    Lane.Clock shared = clockOf(loops.next());
+    shared = clockOf(loops.next());
     List<EventExecutor> all = new ArrayList<>();
     loops.forEach(all::add);
     Lane heavy =
         new Lane(
             "heavy queries", new Lane.Size(Math.max(2, all.size()), 0, HEAVY_ROOM, 0.5), shared);
-    Lane loads = new Lane("bulk loads", LOADS, shared);
+    Lane loads = new Lane("bulk loads", ALL_LOADS, shared);
     for (EventExecutor loop : all) {
       Lane.Clock own = clockOf(loop);
       lanes.put(
@@ -107,7 +113,15 @@ public final class Admission {
         _ -> new Lane("queries for store " + store, CONGESTED, clockOf(loop)));
   }
 
+  /** Where uploads to one store wait, before they share the lane of all loads. */
+  public Lane loads(int store) {
+    return storeLoads.computeIfAbsent(store, _ -> new Lane("bulk loads", LOADS, shared));
+  }
+
   public Stream<Lane> lanes(Kind kind) {
+    if (kind == Kind.LOAD) {
+      return storeLoads.values().stream();
+    }
     return Stream.concat(
         lanes.values().stream().map(each -> each.get(kind.ordinal())).distinct(),
         kind == Kind.LIGHT ? congested.values().stream() : Stream.empty());

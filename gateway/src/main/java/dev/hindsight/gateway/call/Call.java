@@ -129,15 +129,22 @@ public final class Call implements AutoCloseable {
   public void enter(
       Admission.Kind kind, String description, long usualTimeoutMillis, Runnable check) {
     long timeoutMillis = parameters().millis("timeout", usualTimeoutMillis);
-    position.enter(
-        kind,
-        timeoutMillis,
-        () -> {
-          deadline = exchange.limitTo(timeoutMillis);
-          text = description;
-          backend.running().add(this);
-          check.run();
-        });
+    position.enter(kind, timeoutMillis, () -> begin(description, check));
+  }
+
+  /** The same for an upload, which waits with others to its store. */
+  public void enterLoad(int store, String description, long usualTimeoutMillis) {
+    position.enterLoad(
+        store,
+        parameters().millis("timeout", usualTimeoutMillis),
+        () -> begin(description, () -> checkWrite(Set.of())));
+  }
+
+  private void begin(String description, Runnable check) {
+    deadline = exchange.limitTo(TimeUnit.NANOSECONDS.toMillis(timeoutNanos()));
+    text = description;
+    backend.running().add(this);
+    check.run();
   }
 
   /** See {@link LanePosition#screen}. */

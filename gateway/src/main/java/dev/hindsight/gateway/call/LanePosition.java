@@ -33,9 +33,29 @@ final class LanePosition implements Congestion {
 
   /** Takes a place or is refused, runs {@code placed}, and waits its turn. */
   void enter(Admission.Kind kind, long millis, Runnable placed) {
-    timeoutMillis = millis;
-    ticket = ticketFor(lane(kind), ageNanos());
     light = kind == Admission.Kind.LIGHT;
+    enter(lane(kind), millis, placed);
+  }
+
+  /**
+   * The same for an upload. A store's only upload needs no place among all loads, where those of
+   * dead stores may stay for long.
+   */
+  void enterLoad(int store, long millis, Runnable placed) {
+    Lane own = admission.loads(store);
+    enter(own, millis, placed);
+    if (own.running() > 1) {
+      Lane.Ticket place = ticketFor(lane(Admission.Kind.LOAD), ageNanos());
+      kept.add(place);
+      if (awaitTurn(place)) {
+        Fiber.queueUp();
+      }
+    }
+  }
+
+  private void enter(Lane lane, long millis, Runnable placed) {
+    timeoutMillis = millis;
+    ticket = ticketFor(lane, ageNanos());
     exchange.response().whenStalled(this::standAside);
     placed.run();
     awaitTurn(ticket);

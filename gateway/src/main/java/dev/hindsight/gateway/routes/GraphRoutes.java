@@ -3,6 +3,7 @@ package dev.hindsight.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -265,13 +266,17 @@ final class GraphRoutes {
   private static Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
-    call.enter(
-        Admission.Kind.LOAD,
-        description(call),
-        UploadedFiles.USUAL_TIMEOUT_MILLIS,
-        () -> call.checkWrite(Set.of()));
+    call.enterLoad(likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     call.renewCatalog();
     return commits;
+  }
+
+  /** Where an upload goes, as far as can be told before it is read. */
+  private static int likelyStore(Call call, Commits commits) {
+    String graph = call.parameters().one("graph");
+    Catalog known = call.backend().ledger().latest();
+    int home = graph == null || known == null ? -1 : known.home(Term.iri(graph));
+    return home >= 0 ? home : commits.store().id();
   }
 
   private static String description(Call call) {
