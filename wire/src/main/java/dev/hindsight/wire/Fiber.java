@@ -213,7 +213,10 @@ public final class Fiber extends Continuation {
   }
 
   private void step() {
-    long coreBefore = usedNanos > METERED_NANOS && usedNanos <= LONG_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
+    long coreBefore =
+        usedNanos > METERED_NANOS && usedNanos <= LONG_NANOS
+            ? THREADS.getCurrentThreadCpuTime()
+            : -1;
     wokenNanos = System.nanoTime();
     run();
     long now = System.nanoTime();

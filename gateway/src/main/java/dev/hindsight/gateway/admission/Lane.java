@@ -240,7 +240,10 @@ public final class Lane {
       queuedSinceNanos = now;
     }
     ticket.promised = ageNanos > MOST_WAIT_NANOS || canPromise(patienceNanos, now);
-    if (!ticket.promised && !(hasRoom(client, now) && movesWithin(patienceNanos, now) && expectedWaitNanos(client) <= patienceNanos)) {
+    if (!ticket.promised
+        && !(hasRoom(client, now)
+            && movesWithin(patienceNanos, now)
+            && expectedWaitNanos(client) <= patienceNanos)) {
       throw shed(now);
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);

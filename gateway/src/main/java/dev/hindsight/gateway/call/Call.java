@@ -222,8 +222,8 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * Moves to the lane of heavy queries if this one is expected to belong there, and says whether
-   * it had to wait.
+   * Moves to the lane of heavy queries if this one is expected to belong there, and says whether it
+   * had to wait.
    */
   public boolean weigh(Query query) {
     if (heavy || !backend.isHeavy(query)) {

@@ -104,9 +104,7 @@ public final class HolderService implements Network.Handler {
       ParsedQuery parsed = Queries.parse(forward.text(), null);
       Query query = query(parsed);
       Outcome miss = miss(query);
-      if (miss == null
-          && kind != Forward.Kind.EXPLAIN
-          && backend.isHeavy(query)) {
+      if (miss == null && kind != Forward.Kind.EXPLAIN && backend.isHeavy(query)) {
         requireNonNull(ticket).moveOn();
         enter(Admission.Kind.HEAVY);
         Fiber.becomeLong();

@@ -29,7 +29,6 @@ import dev.hindsight.sparql.ParsedQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -266,7 +265,8 @@ final class GraphRoutes {
   private static Commits beginUpload(Call call, WriteKind kind) {
     kind.check(call.exchange());
     Commits commits = new Commits(call, () -> Commits.outlineOf(call.exchange()));
-    call.enterLoad(likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+    call.enterLoad(
+        likelyStore(call, commits), description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     call.renewCatalog();
     return commits;
   }

@@ -33,7 +33,8 @@ public final class FragmentService implements Network.Handler {
   /** Runs that cost about the same, and share one thread. */
   private record Alike(Id fragment, int shard, EventExecutor loop) {}
 
-  private record Compiled(Id id, Fragment fragment, Operator operator, int parameterCount, int bytes) {}
+  private record Compiled(
+      Id id, Fragment fragment, Operator operator, int parameterCount, int bytes) {}
 
   private final ShardViews shards;
   private final MemoryAccount account;
@@ -104,8 +105,9 @@ public final class FragmentService implements Network.Handler {
           if (header.ofLongQuery()) {
             Fiber.becomeLong();
           }
-          try (entry; ShardView view =
-              Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
+          try (entry;
+              ShardView view =
+                  Fiber.await(shards.open(header.shard(), header.version(), header.lastCommit()))) {
             FragmentRun run =
                 new FragmentRun(
                     view,
