@@ -140,7 +140,7 @@ class EndedAccessTest {
     Client gateway = cluster.unreadyGateway(ROOT, List.of(), List.of());
     await(() -> gateway.token(ROOT).query(ASK).body().contains("store b"));
     Client.Reply reply = gateway.token("made-up").query(ASK);
-    assertEquals(503, reply.status());
+    assertEquals("503 LEDGER_UNREACHABLE", reply.problem());
     assertFalse(reply.body().contains("store b"), reply.body());
   }
 

@@ -170,7 +170,8 @@ public final class Callers {
     return caller != null && lastKnownRights(caller).read() == Rights.ALL
         ? failure
         : new HindsightException(
-            failure.code(), "the ledger waits for a store; 'hindsight cluster status' names it");
+            ErrorCode.LEDGER_UNREACHABLE,
+            "the ledger waits for a store; 'hindsight cluster status' names it");
   }
 
   static HindsightException unauthenticated(String problem) {
