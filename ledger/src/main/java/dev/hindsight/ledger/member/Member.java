@@ -217,9 +217,13 @@ final class Member implements AutoCloseable {
 
   private ReadService confirmed() {
     HindsightException objection = unconfirmed;
-    if (trusted && objection != null && objection.code() == ErrorCode.STORE_UNREACHABLE) {
+    if (trusted
+        && machine.objector().isEmpty()
+        && objection != null
+        && objection.code() == ErrorCode.STORE_UNREACHABLE) {
       throw new HindsightException(
-          objection.code(), "the ledger has started again, and is " + state());
+          objection.code(),
+          "the ledger has started again, and is waiting for " + objection.getMessage());
     }
     return answering(isReady());
   }

@@ -95,7 +95,7 @@ final class LedgerDiskTest {
         ledger.awaitReady();
       }
 
-      assertEquals(4, ledger.written());
+      assertEquals(4, ledger.versionsWritten());
       assertTrue(ledger.files("l0", SNAPSHOT).size() <= 2);
       assertFalse(Files.exists(transfer));
     }
@@ -117,7 +117,7 @@ final class LedgerDiskTest {
       assertFalse(Files.exists(ledger.folder("l0").resolve("damaged")));
       Files.deleteIfExists(lock);
       ledger.awaitReady();
-      assertEquals(5, ledger.written());
+      assertEquals(5, ledger.versionsWritten());
     }
   }
 

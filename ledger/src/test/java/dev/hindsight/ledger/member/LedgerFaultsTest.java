@@ -397,8 +397,7 @@ class LedgerFaultsTest {
     ledger.stop("l0");
     ledger.start("l0");
     ledger.awaitReady();
-    assertEquals(5, ledger.written());
-
+    assertEquals(5, ledger.versionsWritten());
     ledger.write(TestLedger.ENTRIES_PER_SNAPSHOT);
     ledger.stop("l0");
     try (Stream<Path> all = Files.walk(root)) {

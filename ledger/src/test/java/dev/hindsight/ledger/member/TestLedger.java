@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
@@ -154,7 +155,15 @@ public final class TestLedger implements AutoCloseable {
     }
   }
 
-  /** How many of those a new client finds. */
+  /**
+   * How many versions writes have taken, as a new client finds it. Each cold start takes one too.
+   */
+  public long versionsWritten() {
+    Catalog catalog = read();
+    return catalog.version() - (Eras.of(catalog).count() - 1);
+  }
+
+  /** How many settings of {@link #write} a new client finds. */
   public long written() {
     return read().settings().values().stream().filter("set"::equals).count();
   }
