@@ -8,5 +8,5 @@ Status: fixed
 - **Fix.** While the account is short, a query spills from 16 MiB on. Requests that have run short begin again one at a time (`MemoryTurn`).
 - **Test.** `CallTest.requestsThatRanShortOfMemoryBeginAgainOneAtATime`, `SpillTest.aSortSpillsEarlyWhileOthersHoldTheMemory`.
 - **Failed attempts.** At first every long answer set aside as much again as it held, and none began while others held much, however old its request. The eighth download then waited for the other seven.
-  Now it sets aside four times its buffer, and only a request that can still be refused is turned away for the crowd. Without the turns, ten sorts of long literals kept colliding until their deadline.
+  Now it sets aside room for long rows, and only a request that can still be refused is turned away for the crowd. Without the turns, ten sorts of long literals kept colliding until their deadline.
 - **Cost.** Sorts and groups go to disk sooner on a busy gateway, and `DISTINCT` then holds its later rows back until its input ends.

@@ -146,13 +146,21 @@ public abstract sealed class Answer implements ResultSink
     }
   }
 
-  /** What a stream needs goes with its longest row, as its buffer does. */
+  /** What it may come to hold once it has begun, whatever its rows. */
+  long roomBytes() {
+    return 0;
+  }
+
+  /** Long rows need more room, and only they make the buffer outgrow its usual size. */
   private void begin() {
     boolean isYoung = System.nanoTime() - exchange.arrivalNanos() <= Lane.MOST_WAIT_NANOS;
     if (isYoung && exchange.memory().isCrowdedOut()) {
       throw MemoryAccount.spent();
     }
-    exchange.memory().beginAnswer(ROOM_PER_BUFFER_BYTE * grownBytes);
+    exchange
+        .memory()
+        .beginAnswer(
+            roomBytes() + ROOM_PER_BUFFER_BYTE * Math.max(0, grownBytes - Output.MAX_SPARE_BYTES));
   }
 
   private Response response() {

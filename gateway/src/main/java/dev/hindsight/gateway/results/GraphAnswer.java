@@ -137,6 +137,12 @@ public final class GraphAnswer extends Answer {
     return forgotten;
   }
 
+  /** For dropping repeats on disk, or for the look-ups of a description. */
+  @Override
+  long roomBytes() {
+    return 4 << 20;
+  }
+
   @Override
   void release() {
     super.release();

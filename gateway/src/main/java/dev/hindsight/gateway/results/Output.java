@@ -13,7 +13,7 @@ final class Output {
   /** Doubled five times it just holds the mebibyte that an answer keeps back, and its last row. */
   private static final int FIRST_BYTES = 34 << 10;
 
-  private static final int MAX_SPARE_BYTES = FIRST_BYTES << 5;
+  static final int MAX_SPARE_BYTES = FIRST_BYTES << 5;
   static final Spares<Output> SPARES =
       new Spares<>(
           Output::new,

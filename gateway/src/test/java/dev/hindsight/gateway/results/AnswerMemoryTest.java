@@ -1,0 +1,35 @@
+package dev.hindsight.gateway.results;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.gateway.TestServer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class AnswerMemoryTest {
+  @Test
+  void aStreamOfShortRowsIsChargedLittleMoreThanItsBuffers() throws Exception {
+    AtomicLong charged = new AtomicLong();
+    try (TestServer server =
+        new TestServer(
+            exchange -> {
+              long before = MemoryAccount.PROCESS.heldBytes();
+              Answer answer =
+                  new SolutionAnswer(exchange, Format.chosenBy(exchange, false), List.of("o"));
+              TermTable terms = new TermTable();
+              int[][] columns = new int[1][20_000];
+              Arrays.fill(columns[0], terms.intern(Term.string("x".repeat(100))));
+              answer.rows(columns, columns[0].length, terms);
+              charged.set(MemoryAccount.PROCESS.heldBytes() - before);
+              answer.finish();
+            })) {
+      assertTrue(server.send(server.request("/")).body().length > 2_000_000);
+    }
+    assertTrue(charged.get() < 3 << 20, "charged " + charged);
+  }
+}
