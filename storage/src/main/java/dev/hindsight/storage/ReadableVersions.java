@@ -30,7 +30,7 @@ final class ReadableVersions {
   private static final long MAX_RETIRED_TERM_BYTES = 16 << 20;
 
   private static final MemoryAccount DELTAS =
-      MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 8);
+      MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 4);
 
   private static final int MIN_DELTA_ENTRIES = 256;
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
