@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hindsight</groupId>
     <artifactId>hindsight</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>hindsight-faults</artifactId>
   <description>The outside checker of the promises. Shares no code with the server.</description>

@@ -2,6 +2,8 @@
 
 One file for each key decision: the problem, the options with their numbers, and what went wrong. Entries describe the code of their day, and [the manual](../README.md#manual) today's.
 
+[Bugs](bugs/README.md) has a file for each fault that was found after release 0.2.0.
+
 ## Serving copies and layout
 
 | Entry | Decided |

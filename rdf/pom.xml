@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hindsight</groupId>
     <artifactId>hindsight</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>hindsight-rdf</artifactId>
   <description>The bridge to Apache Jena: terms and RDF syntaxes.</description>

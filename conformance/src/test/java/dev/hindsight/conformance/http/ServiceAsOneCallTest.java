@@ -142,6 +142,15 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   }
 
   @Test
+  void aBodyMayUseAnyNameForItsVariables() {
+    hold(each(60, ":s# :p # ."));
+    String query =
+        "SELECT * { VALUES ?o { %s } SERVICE <%s> { ?hindsight_key <urn:p> ?o } }"
+            .formatted(each(60, "#"), endpoint.address());
+    assertEquals(60, allowing.rows(query).size());
+  }
+
+  @Test
   void eachServiceOfAnUpdateHasItsOwnBodyAndPrefixes() {
     hold(":a :p 1 ; :q 2 ; <urn:x:p> 3 .");
     String first = "{ SERVICE <E> { :a :p ?x } SERVICE <E> { :a :q ?y } }";

@@ -9,6 +9,7 @@ import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.Endpoints;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -28,8 +29,12 @@ final class RemoteService {
   static final Term STRANGER = Term.iri("urn:uuid:" + UUID.randomUUID());
 
   private static final String SELECT = "SELECT * WHERE ";
+
   private static final String COUNT = "hindsight_count";
-  private static final String KEY = "hindsight_key";
+
+  /** It stands beside a body's own variables, so no body may know its name. */
+  private static final String KEY =
+      "hindsight_key_" + Long.toHexString(new SecureRandom().nextLong());
 
   /** A body has spaces between its tokens, and one form of string. */
   private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");

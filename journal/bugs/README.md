@@ -1,0 +1,195 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, its fix and its test. [What the fixes cost](../cost-of-fixes.md) has the measurements.
+
+## Open
+
+- [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
+- [An `EXISTS` in the `SELECT` of a grouping is refused for its own variables](exists-beside-grouping-refused.md)
+- [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
+- [A JSON-LD term that is mapped to an unknown keyword gets another predicate](jsonld-unknown-keyword-mapping.md)
+- [A string compares without case if a subquery may bind its variable to a tag](lang-from-subquery-ignores-case.md)
+- [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
+- [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
+- [A graph that is replaced regularly gets no serving copy](reloaded-graph-never-gets-a-copy.md)
+- [A small upload gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
+- [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
+- [A write that only a waived store had applied stays there alone](waived-store-tears-write.md)
+
+## Fixed
+
+- [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
+- [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
+- [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)
+- [A 403 for an address was not audited](audit-omits-refused-service.md)
+- [A backup that overlapped `drop-store` restored that store's graphs into the default store](backup-during-drop-store.md)
+- [`backup` gave up when its gateway was away for a moment](backup-gives-up-when-gateway-restarts.md)
+- [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
+- [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
+- [A malformed picture made an update drop every value](bad-picture-deletes-values.md)
+- [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
+- [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
+- [A command whose output was lost exited with 0](cli-ignores-full-output.md)
+- [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
+- [A compressed body that was cut in a header passed for whole](compressed-body-cut-in-a-header.md)
+- [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
+- [Eight groupings at once killed all three replicas of a store](concurrent-groupings-kill-all-replicas.md)
+- [Twenty INSERT DATA requests of 6 MB at once killed the gateway](concurrent-insert-data-kills-gateway.md)
+- [The console's only CSV changed values unannounced](console-csv-changes-values.md)
+- [The console hid what became of an update](console-hides-update-outcome.md)
+- [The console promised that a repeat applies once, where it could not](console-repeat-applies-twice.md)
+- [The console showed an old result under a new text](console-shows-old-result.md)
+- [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
+- [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
+- [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
+- [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
+- [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
+- [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
+- [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
+- [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
+- [A drain whose target had died could not go on with another](drain-again-ignores-on.md)
+- [`drain` deleted mirrors and read-only replicas](drain-drops-mirrors.md)
+- [A mirror was forgotten while it shared nodes with its store](drain-loses-mirror-on-shared-node.md)
+- [An interrupted `drain` left one voter too many](drain-run-again-leaves-extra-voter.md)
+- [An acknowledged `DROP GRAPH` dropped nothing](drop-graph-after-store-readded.md)
+- [`drop-replica` deleted the last live copy](drop-replica-deletes-last-live-copy.md)
+- [A replica left out of a rebuild could return with a dropped commit](dropped-commit-returns-with-replica.md)
+- [Dropping a large graph kept no state](dropped-graph-cannot-be-rolled-back.md)
+- [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
+- [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
+- [A replica on an empty folder vouched for an old ledger](empty-replica-confirms-old-ledger.md)
+- [A blank password was the root token](empty-root-token-opens-cluster.md)
+- [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
+- [A waiting ledger told stores' names to anyone](errors-name-hidden-store.md)
+- [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
+- [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
+- [A full disk emptied `raft-meta`, and intact ledgers were set aside](full-disk-empties-the-ledgers-vote-file.md)
+- [Seventeen function values differed from XPath's](function-values.md)
+- [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
+- [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
+- [Overlapping PUTs both got 201, and DELETEs both 200](graph-store-existence-race.md)
+- [A slow plan stayed for queries with long constants](guard-ignores-long-constants.md)
+- [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
+- [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
+- [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
+- [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
+- [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
+- [Numbers in JSON literals changed](jsonld-json-literal-numbers.md)
+- [The JSON-LD number 0.99999999999999999999 became 0](jsonld-numbers-truncated.md)
+- [JSON with a forgotten context emptied a graph](jsonld-without-context-empties-graph.md)
+- [`--keep-made` undid a concurrent revocation](keep-made-revives-tokens.md)
+- [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
+- [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
+- [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
+- [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
+- [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
+- [A subquery with LIMIT picked other rows for each batch](limit-subquery-run-again.md)
+- [A running load failed once its shard's nodes had been drained](load-fails-after-drain.md)
+- [A load gave its store ten seconds, not sixty](load-gives-up-early.md)
+- [`LOAD` committed part of a document whose server died](load-of-a-cut-unframed-document.md)
+- [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
+- [Loaded datatypes filled the heap of a gateway](loaded-datatypes-exhaust-gateway.md)
+- [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
+- [Two dozen long literals killed every replica, and again at every start](long-literals-kill-replicas-at-every-start.md)
+- [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
+- [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
+- [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
+- [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
+- [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
+- [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
+- [A provider's new key was refused unless it had a new name](new-sign-on-key-refused.md)
+- [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
+- [No copy was built while no planner had run](no-copies-without-planners.md)
+- [Gateways cached a `--no-copy` store's data](no-copy-store-in-cache.md)
+- [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
+- [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
+- [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
+- [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
+- [A revoked token came back with an old ledger](old-ledger-revives-token.md)
+- [One GROUP_CONCAT of short values killed all three replicas](one-group-concat-kills-replicas.md)
+- [UUID() was drawn again for each joined row](one-uuid-drawn-again.md)
+- [A path of no steps inside OPTIONAL lost rows](optional-path-from-absent-term.md)
+- [Staged writes left by a crash blocked a shard's writes](orphans-block-writes.md)
+- [A triple that two stores hold counted twice before some BINDs](overlap-counted-twice-before-bind.md)
+- [A long command undid a `cluster set`](overlapping-commands-undo-settings.md)
+- [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
+- [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
+- [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
+- [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
+- [ORDER BY RAND() LIMIT n sampled the end of the data](random-sample-from-the-end.md)
+- [Faults of Ratis that were read in its source](ratis-leads.md)
+- [`rdf:about` on a property became an empty string](rdfxml-about-on-property.md)
+- [An answer in RDF/XML could be ill-formed](rdfxml-answer-ill-formed.md)
+- [RDF/XML lost the attributes after `rdf:type`](rdfxml-attributes-after-type.md)
+- [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
+- [A rebuild threw away the copy of a store that was down](rebuild-drops-dead-stores-copy.md)
+- [A query saw a write that a rebuild then dropped](rebuild-drops-seen-write.md)
+- [A rebuild could not finish with many graphs under one site](rebuild-fails-on-claimed-prefixes.md)
+- [A rebuild forgot claimed prefixes](rebuild-forgets-claimed-prefix.md)
+- [A rebuild forgot the homes of empty graphs](rebuild-forgets-created-graph.md)
+- [A rebuild needed a node that had been removed](rebuild-needs-removed-node.md)
+- [A rebuild revived a revoked root token](rebuild-revives-root-token.md)
+- [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
+- [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
+- [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
+- [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
+- [A new graph went to the store that had just given up its prefix](released-prefix-misplaces-graph.md)
+- [A released prefix still refused writes](released-prefix-refuses-writes.md)
+- [Two `remove-node` commands removed every gateway](remove-both-gateways-at-once.md)
+- [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
+- [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [`cluster restart` took a paused node for restarted](restart-runs-ahead-of-a-slow-node.md)
+- [`cluster restart` stopped the last running gateway](restart-stops-the-last-gateway.md)
+- [`restore --store` deleted a graph that the repair had moved](restore-drops-repaired-graph.md)
+- [A restore into an emptied cluster put graphs in the wrong store](restore-into-emptied-cluster-moves-graphs.md)
+- [Restoring store by store failed, since the first claimed the second's graph](restore-store-by-store-refused.md)
+- [Small queries with many FROM graphs filled the heap through the result cache](result-cache-keys-kill-gateway.md)
+- [A revoked plan came back with new counts, and leases crossed unlike gateways](revoked-plan-put-back.md)
+- [A revoked token read `/metrics` while the ledger was down](revoked-token-reads-metrics.md)
+- [After a rebuild, a rollback emptied a store that had been added again](rollback-empties-readded-store.md)
+- [A rollback gave up a prefix that was in use](rollback-gives-up-used-prefix.md)
+- [A query failed with "unknown kind of term"](scouts-keep-forgotten-ids.md)
+- [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
+- [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
+- [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
+- [One blank node of an endpoint became several](service-blank-nodes-split.md)
+- [`SERVICE` repeated rows for 7 and 007](service-equal-keys-repeat-rows.md)
+- [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
+- [`SERVICE` sent another pattern](service-list-patterns.md)
+- [An endpoint that stopped at 250 rows gave a partial answer](service-odd-cap.md)
+- [`SERVICE` failed on a healthy HTTP/1.0 endpoint](service-reuses-a-closed-connection.md)
+- [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
+- [`SERVICE SILENT` gave a half-joined answer](service-silent-half-joined.md)
+- [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
+- [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
+- [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
+- [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
+- [A pause outside an event loop could end at once](sleep-ends-early.md)
+- [Slow downloads of a CONSTRUCT answer killed the gateway](slow-construct-readers-kill-gateway.md)
+- [One client's slow downloads made a gateway refuse everybody](slow-readers-fill-light-lane.md)
+- [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
+- [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
+- [Scope errors inside EXISTS, and odd relative IRIs, gave other rows](sparql-accepts-what-it-misreads.md)
+- [`split` ended every rollback state](split-ends-rollback-states.md)
+- [A split deleted the only proof of a commit](split-then-rebuild-tears-write.md)
+- [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
+- [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
+- [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
+- [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
+- [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
+- [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
+- [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
+- [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
+- [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
+- [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
+- [A waived store was skipped on an old proof](waive-answers-stale.md)
+- [One write made a returning waived store unreadable](waived-store-returns.md)
+- [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
+- [A write just after an upgrade was undone by the repair of stray graphs](writes-before-stray-repair-undone.md)
+- [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)
+- [Nodes that reached only the ledger's followers could not write](writes-stop-while-cut-from-the-leader.md)
+- [Without the ledger's majority, a write waited twelve seconds](writes-wait-for-dead-ledger.md)
+- [An XML entity lost its characters beyond U+FFFF](xml-entities-lose-characters.md)
+- [Files of a zip were skipped without notice](zip-files-skipped-without-notice.md)
+- [A damaged zip loaded in part](zip-loads-in-part.md)
+- [The manual misdescribed how times without a zone compare](zoneless-time-compares.md)

@@ -1,0 +1,1 @@
+# What the fixes after 0.2.0 cost
