@@ -5,14 +5,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Open
 
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
+- [A copy refuses a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
 - [An `EXISTS` in the `SELECT` of a grouping is refused for its own variables](exists-beside-grouping-refused.md)
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
 - [A JSON-LD term that is mapped to an unknown keyword gets another predicate](jsonld-unknown-keyword-mapping.md)
 - [A string compares without case if a subquery may bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
+- [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
 - [A graph that is replaced regularly gets no serving copy](reloaded-graph-never-gets-a-copy.md)
 - [A small upload gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
+- [One client's stalled downloads can take a gateway's whole account](stalled-downloads-take-all-memory.md)
 - [A load that outgrows its gateway's disk can fail when its shard is drained](unkept-load-files-lost-in-drains.md)
 - [A write that only a waived store had applied stays there alone](waived-store-tears-write.md)
 
@@ -132,7 +135,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A rebuild undid an acknowledged update](rebuild-undoes-acknowledged-update.md)
 - [A redirect to `?release=2` fetched another document](redirect-to-a-query-string.md)
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
-- [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
 - [A new graph went to the store that had just given up its prefix](released-prefix-misplaces-graph.md)
 - [A released prefix still refused writes](released-prefix-refuses-writes.md)
 - [Two `remove-node` commands removed every gateway](remove-both-gateways-at-once.md)

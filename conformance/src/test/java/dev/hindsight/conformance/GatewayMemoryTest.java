@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No number of requests that are within every limit exhausts a gateway's heap. */
 class GatewayMemoryTest {
@@ -84,6 +85,17 @@ class GatewayMemoryTest {
         heaps.endpoint.query(query, "", N_TRIPLES).succeeded().text().lines().toList();
     assertEquals(101_000, lines.size());
     assertEquals(101_000, lines.stream().distinct().count());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oneClientsHundredsOfStalledDownloadsRefuseNoOtherAnswer() throws IOException {
+    loadThings(100_000);
+    for (int i = 0; i < 250; i++) {
+      askAndStall("SELECT * { ?s ?p ?o }");
+    }
+    assertEquals(
+        200, heaps.endpoint.query("SELECT * { ?s ?p ?o }", "timeout=20", Endpoint.TSV).status());
   }
 
   @Test
