@@ -10,6 +10,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
 - [A JSON-LD term that is mapped to an unknown keyword gets another predicate](jsonld-unknown-keyword-mapping.md)
 - [A string compares without case if a subquery may bind its variable to a tag](lang-from-subquery-ignores-case.md)
+- [A load fails if its voters are emptied in turn](load-trusts-emptied-voters.md)
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
 - [`/ready` stays 200 while all the ledger's disks are frozen](ready-with-frozen-ledger-disks.md)
 - [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)

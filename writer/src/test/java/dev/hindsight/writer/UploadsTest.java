@@ -108,6 +108,26 @@ class UploadsTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFileReachesAVoterAgainThatWasEmptied() {
+    AtomicInteger held = new AtomicInteger();
+    Voter voter =
+        new Voter(
+            () -> {
+              held.incrementAndGet();
+              return CompletableFuture.completedFuture(new byte[0]);
+            });
+    Uploads uploads =
+        new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), _ -> Long.MAX_VALUE, 1);
+    uploads.send(0, segment());
+    held.set(0);
+
+    uploads.followMoves();
+
+    assertTrue(held.get() > 0);
+  }
+
+  @Test
   void soDoesOneThatIsDamagedMeanwhile() {
     Path file = segment();
     assertBlamesTheGateway(
