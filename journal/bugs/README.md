@@ -138,6 +138,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A late copy of a refused commit landed without its batch](refused-commit-lands-late.md)
 - [A new graph went to the store that had just given up its prefix](released-prefix-misplaces-graph.md)
 - [A released prefix still refused writes](released-prefix-refuses-writes.md)
+- [Nodes of 0.2.0 would have joined this release](releases-mix-in-one-cluster.md)
 - [Two `remove-node` commands removed every gateway](remove-both-gateways-at-once.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)

@@ -1,7 +1,9 @@
 package dev.hindsight.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.ErrorCode;
@@ -49,6 +51,12 @@ class FrameDecoderTest {
     }
     channel.finish();
     return channel.inboundMessages().stream().map(Frame.class::cast).toList();
+  }
+
+  @Test
+  void aNodeDoesNotGreetAsAReleaseWithOtherMessagesDid() {
+    assertNotEquals(
+        "hindsight 3 cluster node", new String(Frame.hello("cluster", "node").body(), UTF_8));
   }
 
   @Test
