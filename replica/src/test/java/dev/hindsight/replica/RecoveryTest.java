@@ -189,7 +189,7 @@ class RecoveryTest {
     await(
         () ->
             Stream.of(cluster.folderOf("a").toFile().list())
-                .noneMatch(name -> name.startsWith("shard-")));
+                .allMatch(List.of("layout", "dossier", "homes", "proofs", "keys")::contains));
   }
 
   @Test

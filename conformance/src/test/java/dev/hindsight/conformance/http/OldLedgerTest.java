@@ -92,6 +92,7 @@ class OldLedgerTest {
       Client client = cluster.unreadyGateway(null, List.of(), List.of());
       SmallCluster.await(() -> client.get("/ready?stores=any").status() == 200);
       assertEquals(List.of("1"), client.rows("SELECT ?o FROM <urn:store:a> { ?s <urn:p> ?o }"));
+      assertEquals("503 STORE_UNREACHABLE", client.query("SELECT ?o { ?s <urn:p> ?o }").problem());
     }
   }
 }
