@@ -2,10 +2,13 @@ package dev.hindsight.conformance.http;
 
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import com.nimbusds.jose.util.Base64URL;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
@@ -225,6 +228,31 @@ class EndedAccessTest {
       first.token(token).query(ASK).ok();
     }
     cluster.gateway(ROOT, List.of(), List.of()).token(token).query(ASK).ok();
+  }
+
+  @Test
+  void aProviderThatHangsHoldsUpNoUserWhoseKeyIsKnown() throws Exception {
+    Client gateway = cluster.gateway(ROOT, List.of(), List.of());
+    try (TestProvider provider = new TestProvider();
+        TestProvider stranger = new TestProvider()) {
+      signOnWith(provider);
+      gateway.token(provider.sign(provider.claims("ann", "readers"))).query(ASK).ok();
+      Client unknown = gateway.token(stranger.sign(provider.claims("x", "readers")));
+      Client bob = gateway.token(provider.sign(provider.claims("bob", "readers")));
+      CompletableFuture<Void> hung = provider.hang();
+      CompletableFuture<Integer> refusal =
+          CompletableFuture.supplyAsync(
+              () -> {
+                int status;
+                do {
+                  status = unknown.query(ASK).status();
+                } while (!hung.isDone());
+                return status;
+              });
+      hung.join();
+      assertTimeoutPreemptively(Duration.ofSeconds(30), () -> bob.query(ASK).ok());
+      assertEquals(401, refusal.get(30, TimeUnit.SECONDS));
+    }
   }
 
   @Test

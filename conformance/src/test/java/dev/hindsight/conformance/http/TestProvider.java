@@ -2,6 +2,8 @@ package dev.hindsight.conformance.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -27,6 +29,8 @@ final class TestProvider implements AutoCloseable {
 
   private final HttpServer server;
   private volatile ECKey key = newKey();
+  private volatile boolean hanging;
+  private final CompletableFuture<Void> hung = new CompletableFuture<>();
 
   TestProvider() throws IOException, JOSEException {
     server =
@@ -40,6 +44,15 @@ final class TestProvider implements AutoCloseable {
   }
 
   private void serve(HttpExchange exchange) throws IOException {
+    if (hanging) {
+      exchange.sendResponseHeaders(200, 0);
+      hung.complete(null);
+      while (hanging) {
+        exchange.getResponseBody().write(' ');
+        exchange.getResponseBody().flush();
+        Fiber.sleepNanos(100_000_000);
+      }
+    }
     String body =
         exchange.getRequestURI().getPath().equals("/keys")
             ? new JWKSet(key).toString()
@@ -51,6 +64,12 @@ final class TestProvider implements AutoCloseable {
 
   String issuer() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** From now on an answer trickles and never ends. The result completes when one has begun. */
+  CompletableFuture<Void> hang() {
+    hanging = true;
+    return hung;
   }
 
   void rotateKey() throws JOSEException {
@@ -80,6 +99,7 @@ final class TestProvider implements AutoCloseable {
 
   @Override
   public void close() {
+    hanging = false;
     server.stop(0);
   }
 }

@@ -48,7 +48,6 @@ public final class Callers {
     }
   }
 
-  /** It blocks. */
   public void keepSignOnKeysFresh() {
     SignOn signOn = ledger.latest() == null ? null : policies.latest().policy().signOn();
     if (signOn != null) {

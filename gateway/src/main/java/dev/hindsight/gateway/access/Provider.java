@@ -1,5 +1,8 @@
 package dev.hindsight.gateway.access;
 
+import dev.hindsight.core.HindsightException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -31,6 +34,14 @@ final class Provider {
   /** What a good token says, and by which rules it was checked. */
   record User(SignOn signOn, String subject, String name, Set<String> groups, Instant end) {}
 
+  private static final class NoKeyFits extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NoKeyFits(BadJOSEException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   private final SignOn signOn;
   private final ProviderKeys keys;
 
@@ -39,7 +50,7 @@ final class Provider {
     keys = new ProviderKeys(signOn.issuer(), ledger);
   }
 
-  /** Fetches the keys if they are due. It blocks. */
+  /** Begins to fetch the keys if they are due. If that fails, the next user is told. */
   void keepKeysFresh() {
     var _ = keys.current();
   }
@@ -48,10 +59,29 @@ final class Provider {
     return signOn;
   }
 
-  /** It blocks. The library allows a minute past the token's end, so the caller checks that. */
-  User verify(String token) {
+  /** The library allows a minute past the token's end, so the caller checks that. */
+  CompletableFuture<User> verify(String token, Executor verifiers) {
+    return keys.current()
+        .thenApplyAsync(known -> userOf(token, known), verifiers)
+        .exceptionallyCompose(
+            failure ->
+                // A new key may have the old one's name, or none.
+                failure.getCause() instanceof NoKeyFits
+                    ? keys.renewed().thenApplyAsync(known -> userOf(token, known), verifiers)
+                    : CompletableFuture.failedFuture(failure))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure.getCause() instanceof NoKeyFits bad ? refusal(bad) : failure));
+  }
+
+  private static HindsightException refusal(Exception cause) {
+    return Callers.unauthenticated("the access token is refused: " + cause.getMessage());
+  }
+
+  private User userOf(String token, JWKSet known) {
     try {
-      JWTClaimsSet claims = claimsOf(parse(token));
+      JWTClaimsSet claims = processor(known).process(parse(token), null);
       if (claims.getSubject() == null || claims.getExpirationTime() == null) {
         throw new BadJWTException("its sub or its exp has no value");
       }
@@ -67,8 +97,10 @@ final class Provider {
           (name + " <" + claims.getSubject() + ">").replaceAll("\\p{Cc}", " "),
           groupsIn(claims),
           claims.getExpirationTime().toInstant());
-    } catch (ParseException | BadJOSEException | JOSEException bad) {
-      throw Callers.unauthenticated("the access token is refused: " + bad.getMessage());
+    } catch (ParseException | BadJWTException | JOSEException bad) {
+      throw refusal(bad);
+    } catch (BadJOSEException bad) {
+      throw new NoKeyFits(bad);
     }
   }
 
@@ -78,17 +110,6 @@ final class Provider {
     } catch (RuntimeException _) {
       // The library fails so on a header that is JSON's null.
       throw new ParseException("it is not a JWT", 0);
-    }
-  }
-
-  private JWTClaimsSet claimsOf(JWT token) throws BadJOSEException, JOSEException {
-    try {
-      return processor(keys.current()).process(token, null);
-    } catch (BadJWTException ofItsClaims) {
-      throw ofItsClaims;
-    } catch (BadJOSEException _) {
-      // A new key may have the old one's name, or none.
-      return processor(keys.renewed()).process(token, null);
     }
   }
 

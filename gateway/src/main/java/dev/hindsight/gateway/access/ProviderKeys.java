@@ -2,6 +2,8 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
@@ -28,12 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The public keys of one provider. They are also kept in the catalog's settings, so that every
- * gateway has them while the provider is down. Its methods block.
+ * gateway has them while the provider is down. Nobody waits for a fetch who can do without it.
  */
 final class ProviderKeys {
   private static final ResourceRetriever WEB = new DefaultResourceRetriever(3000, 3000, 1 << 20);
   private static final String SETTING = "sign-on-keys/v1";
   private static final Duration FRESH = Duration.ofMinutes(5);
+
+  /** They are fetched before they are needed, so that an outage is known by then. */
+  private static final Duration DUE = FRESH.minusSeconds(30);
 
   /**
    * While the provider is down, its last keys hold for so long after they would be fetched again.
@@ -42,6 +47,7 @@ final class ProviderKeys {
 
   private static final Duration BETWEEN_DOUBTS = Duration.ofMillis(500);
   private static final Duration BETWEEN_RETRIES = Duration.ofSeconds(15);
+  private static final long FETCH_SECONDS = 6;
   private static final long STORE_SECONDS = 2;
 
   /** What a fetch brought, with each key as JSON. */
@@ -54,8 +60,14 @@ final class ProviderKeys {
   private final String issuer;
   private final LedgerClient ledger;
   private @Nullable Fetched own;
+  private @Nullable String storedThen;
   private long triedNanos = System.nanoTime() - BETWEEN_RETRIES.toNanos();
-  private String problem = "";
+  private CompletableFuture<?> fetching = CompletableFuture.completedFuture(null);
+  private List<String> parsedTexts = List.of();
+  private JWKSet parsed = new JWKSet();
+
+  /** Why the last fetch failed, if it did. */
+  private @Nullable String problem;
 
   ProviderKeys(String issuer, LedgerClient ledger) {
     this.issuer = issuer;
@@ -63,74 +75,113 @@ final class ProviderKeys {
   }
 
   /** The keys, which are fetched if they are some minutes old. */
-  synchronized JWKSet current() {
-    if (newest(FRESH) == null) {
-      fetchAfter(newest(FRESH.plus(OUTAGE)) == null ? BETWEEN_DOUBTS : BETWEEN_RETRIES);
+  synchronized CompletableFuture<JWKSet> current() {
+    Fetched known = newest();
+    if (known == null) {
+      return renewed();
     }
-    Fetched fetched = newest(FRESH.plus(OUTAGE));
-    if (fetched == null) {
-      throw new HindsightException(
-          ErrorCode.NOT_READY, "cannot get the keys of " + issuer + ": " + problem);
-    }
-    List<JWK> keys = new ArrayList<>();
-    for (String key : fetched.keys()) {
-      try {
-        keys.add(JWK.parse(key));
-      } catch (ParseException impossible) {
-        throw new IllegalStateException(impossible);
-      }
-    }
-    return new JWKSet(keys);
+    CompletableFuture<?> fetch = known.isWithin(DUE) ? fetching : fetchAfter(BETWEEN_RETRIES);
+    boolean isDown =
+        problem != null && System.nanoTime() - triedNanos < 2 * BETWEEN_RETRIES.toNanos();
+    return known.isWithin(FRESH) || isDown
+        ? CompletableFuture.completedFuture(parse(known))
+        : fetch.thenApply(_ -> best());
   }
 
   /** The keys, after a token has matched none of them. */
-  synchronized JWKSet renewed() {
-    fetchAfter(BETWEEN_DOUBTS);
-    Fetched stored = stored();
-    if (own != null && stored != null && stored.millis() > own.millis()) {
-      // Another gateway has reached the provider since this one did.
-      own = stored;
-    }
-    return current();
+  synchronized CompletableFuture<JWKSet> renewed() {
+    return fetchAfter(BETWEEN_DOUBTS).thenApply(_ -> best());
   }
 
-  private @Nullable Fetched newest(Duration age) {
-    if (own != null && own.isWithin(FRESH)) {
+  private synchronized JWKSet best() {
+    Fetched known = newest();
+    if (known == null) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "cannot get the keys of " + issuer + ": " + problem);
+    }
+    return parse(known);
+  }
+
+  /** Other gateways' clocks may be wrong, so a fetch outranks what they stored before it. */
+  private @Nullable Fetched newest() {
+    if (problem == null && own != null && own.isWithin(DUE) && Objects.equals(storedThen, storedText())) {
       return own;
     }
     return Stream.of(own, stored())
-        .filter(each -> each != null && each.isWithin(age))
+        .filter(each -> each != null && each.isWithin(FRESH.plus(OUTAGE)))
         .max(Comparator.comparingLong(Fetched::millis))
         .orElse(null);
   }
 
-  private @Nullable Fetched stored() {
+  private JWKSet parse(Fetched fetched) {
+    if (!fetched.keys().equals(parsedTexts)) {
+      try {
+        parsed = JWKSet.parse("{\"keys\": [" + String.join(",", fetched.keys()) + "]}");
+      } catch (ParseException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+      parsedTexts = fetched.keys();
+    }
+    return parsed;
+  }
+
+  private @Nullable String storedText() {
     Catalog catalog = ledger.latest();
-    String text = catalog == null ? null : catalog.settings().get(SETTING);
+    return catalog == null ? null : catalog.settings().get(SETTING);
+  }
+
+  private @Nullable Fetched stored() {
+    String text = storedText();
     Fetched stored = text == null ? null : Json.readStored(text, Fetched.class);
     return stored != null && stored.issuer().equals(issuer) ? stored : null;
   }
 
-  private void fetchAfter(Duration pause) {
-    if (System.nanoTime() - triedNanos < pause.toNanos()) {
-      return;
+  /** The fetch under way, or a new one if the last ended so long ago. It never fails. */
+  private CompletableFuture<?> fetchAfter(Duration pause) {
+    if (fetching.isDone() && System.nanoTime() - triedNanos >= pause.toNanos()) {
+      CompletableFuture<Fetched> answer = new CompletableFuture<>();
+      Thread fetcher = Thread.startVirtualThread(() -> fetchInto(answer));
+      fetching =
+          answer
+              .orTimeout(FETCH_SECONDS, TimeUnit.SECONDS)
+              .handleAsync(
+                  (fetched, failure) -> {
+                    // That closes a virtual thread's connection, if the answer still trickles.
+                    fetcher.interrupt();
+                    return failure == null ? keep(fetched) : note(failure);
+                  })
+              .thenCompose(stored -> stored);
     }
+    return fetching;
+  }
+
+  private void fetchInto(CompletableFuture<Fetched> answer) {
     try {
-      Fetched fetched = fetch();
-      own = fetched;
-      Fetched stored = stored();
-      if (stored == null || !stored.isWithin(FRESH) || !stored.keys().equals(fetched.keys())) {
-        Fiber.await(
-            ledger
-                .amend(new Change.Setting(SETTING, new String(Json.write(fetched), UTF_8)))
-                .exceptionally(_ -> 0L)
-                .completeOnTimeout(0L, STORE_SECONDS, TimeUnit.SECONDS));
-      }
-    } catch (IOException | ParseException failure) {
-      problem = String.valueOf(failure.getMessage());
-    } finally {
-      triedNanos = System.nanoTime();
+      answer.complete(fetch());
+    } catch (IOException | ParseException | RuntimeException failure) {
+      answer.completeExceptionally(failure);
     }
+  }
+
+  private synchronized CompletableFuture<Long> note(Throwable failure) {
+    triedNanos = System.nanoTime();
+    problem = Objects.toString(failure.getMessage(), "it does not answer");
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  private synchronized CompletableFuture<Long> keep(Fetched fetched) {
+    triedNanos = System.nanoTime();
+    problem = null;
+    own = fetched;
+    storedThen = storedText();
+    Fetched stored = stored();
+    if (stored != null && stored.isWithin(DUE) && stored.keys().equals(fetched.keys())) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return ledger
+        .amend(new Change.Setting(SETTING, new String(Json.write(fetched), UTF_8)))
+        .exceptionally(_ -> 0L)
+        .completeOnTimeout(0L, STORE_SECONDS, TimeUnit.SECONDS);
   }
 
   private Fetched fetch() throws IOException, ParseException {

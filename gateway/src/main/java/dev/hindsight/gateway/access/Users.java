@@ -56,9 +56,7 @@ final class Users {
 
   /** It waits. */
   Caller verify(String token, String hash, SignOn signOn, Exchange exchange) {
-    Provider checker = providerOf(signOn);
-    Provider.User user =
-        exchange.await(CompletableFuture.supplyAsync(() -> checker.verify(token), verifiers));
+    Provider.User user = exchange.await(providerOf(signOn).verify(token, verifiers));
     if (hasEnded(user)) {
       throw Callers.unauthenticated("the access token expired at " + user.end());
     }
@@ -68,13 +66,9 @@ final class Users {
     return caller;
   }
 
-  /** Has the keys at hand before an outage, even if nobody signs in. It blocks. */
+  /** Has the keys at hand before an outage, even if nobody signs in. */
   void keepKeysFresh(SignOn signOn) {
-    try {
-      providerOf(signOn).keepKeysFresh();
-    } catch (HindsightException _) {
-      // The next user who signs in is told.
-    }
+    providerOf(signOn).keepKeysFresh();
   }
 
   private static boolean hasEnded(Provider.User user) {
