@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The route never read the key.
 - **Fix.** A revocation with a key first asks the ledger for it, and records it afterwards with an empty write.
 - **Test.** `EndedAccessTest.aRevocationThatIsRepeatedUnderItsKeySparesTheSuccessor`
-- **Notes.** Refusing the header was rejected, since nginx adds it. The key is recorded before the answer, but not in the same step as the revocation. Pins and claims still ignore it.
+- **Notes.** Refusing the header was rejected, since nginx adds it. The key is recorded before the answer, but not in the same step as the revocation.

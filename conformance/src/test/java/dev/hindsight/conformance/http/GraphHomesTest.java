@@ -88,6 +88,16 @@ class GraphHomesTest {
     client.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
   }
 
+  @Test
+  void aClaimThatIsRepeatedUnderItsKeyDoesNotBringBackAReleasedPrefix() {
+    Client keyed = client.with("Idempotency-Key", "claim");
+    keyed.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    client.update("DROP ALL").ok();
+    keyed.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+    assertEquals(400, keyed.send("POST", "/claim?store=b&prefix=urn:other:").status());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 6000})
   void aPrefixThatIsStillUsedOutlastsAReplacementAndARollback(int predicates) {

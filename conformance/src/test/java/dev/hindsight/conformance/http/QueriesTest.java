@@ -90,6 +90,18 @@ class QueriesTest extends OnSmallCluster {
   }
 
   @Test
+  void aPinThatIsRepeatedUnderItsKeyDoesNotUndoALaterUnpin() {
+    String shape = client.query("ASK { ?s <urn:pinned> ?o }").ok().header("Hindsight-Shape");
+    String path = "/shapes/" + shape;
+    SmallCluster.await(() -> client.get(path).status() == 200);
+    Client keyed = client.with("Idempotency-Key", "pin");
+    assertTrue(keyed.send("POST", path + "/pin?plan=baseline").ok().json().get("pinned").asBoolean());
+    client.send("POST", path + "/unpin").ok();
+    keyed.send("POST", path + "/pin?plan=baseline").ok();
+    assertEquals(false, client.get(path).json().get("pinned").asBoolean());
+  }
+
+  @Test
   void explainShowsTheRunAndShapesRememberIt() {
     load("b", numbered(10));
     String text = Client.encode("SELECT * { ?s <urn:p> ?o }");

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.routes;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
@@ -45,15 +47,23 @@ record AdminRoutes(Learner learner, Runnable tellGateways) {
     } else if (path.size() == 1) {
       answer = learner.shape(path.getFirst());
     } else {
-      answer =
-          switch (path.getLast()) {
-            case "pin" -> learner.pin(path.getFirst(), call.parameters().required("plan"));
-            case "unpin" -> learner.unpin(path.getFirst());
-            case "forget" -> learner.forget(path.getFirst());
-            default -> throw Route.notFound(exchange);
-          };
+      answer = steer(call, path.getFirst(), path.getLast());
     }
     exchange.response().json(200, answer);
+  }
+
+  private Object steer(Call call, String shape, String order) {
+    Supplier<Object> change =
+        switch (order) {
+          case "pin" -> () -> learner.pin(shape, call.parameters().required("plan"));
+          case "unpin" -> () -> learner.unpin(shape);
+          case "forget" -> () -> learner.forget(shape);
+          default -> throw Route.notFound(call.exchange());
+        };
+    List<Object> answers = new ArrayList<>();
+    new Commits(call, () -> order + " " + shape + " " + call.parameters().all("plan"))
+        .once(() -> answers.add(change.get()));
+    return answers.isEmpty() ? learner.shape(shape) : answers.getFirst();
   }
 
   static void queries(Call call) {

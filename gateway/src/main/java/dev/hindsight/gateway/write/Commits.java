@@ -3,6 +3,8 @@ package dev.hindsight.gateway.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.OptionalLong;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
@@ -80,7 +82,7 @@ public final class Commits {
         + Stream.of("store", "graph", "default", "delete", "base", "skip-bad", "keep-labels")
             .map(exchange.parameters()::all)
             .toList()
-        + Stream.of("replace", "to")
+        + Stream.of("replace", "to", "prefix")
             .flatMap(name -> exchange.parameters().all(name).stream())
             .collect(Collectors.joining());
   }
@@ -136,15 +138,21 @@ public final class Commits {
     }
   }
 
-  /** Makes a change that is not of the data, unless a request with this key has made it. */
-  public void once(Runnable change) {
+  /**
+   * Makes a change that is not of the data, unless a request with this key has made it.
+   *
+   * @return the version at which the key was recorded, if there is a key
+   */
+  public OptionalLong once(Runnable change) {
     Writer writer = call.backend().writer();
-    if (!hasKey()) {
-      change.run();
-    } else if (Fiber.await(writer.recall(key)).isEmpty()) {
-      change.run();
-      Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(key)));
+    OptionalLong earlier = hasKey() ? Fiber.await(writer.recall(key)) : OptionalLong.empty();
+    if (earlier.isPresent()) {
+      return earlier;
     }
+    change.run();
+    return hasKey()
+        ? OptionalLong.of(Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(key))))
+        : earlier;
   }
 
   RightOfWay rightOfWay() {
@@ -315,7 +323,10 @@ public final class Commits {
   public long claim(GraphPrefix prefix) {
     call.rights().requireAdmin();
     call.exchange().notes().putAll(Map.of("store", store.name(), "prefix", prefix.toString()));
-    return decide(() -> call.backend().writer().claim(new GraphHomes.Claim(prefix, store.id())));
+    GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
+    AtomicLong version = new AtomicLong();
+    return once(() -> version.set(decide(() -> call.backend().writer().claim(claim))))
+        .orElseGet(version::get);
   }
 
   /**
