@@ -85,16 +85,13 @@
     </dependency>
   </dependencies>
 
-  <!-- One test process for every ten cores, and at least one. Each has ports of its own. -->
+  <!-- One test process for every five or six cores, and at least one. -->
   <build>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.18C</forkCount>
-          <systemPropertyVariables>
-            <fork>${surefire.forkNumber}</fork>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -18,18 +18,15 @@ import java.util.stream.IntStream;
 
 /** A real cluster of processes for a test. Closing it kills them and deletes its folder. */
 public final class TestCluster implements AutoCloseable {
-  private static final int FIRST_PORT = 21_000;
-  private static final int BLOCKS = 500;
+  private static final int FIRST_PORT = 26_000;
+  private static final int BLOCKS = 280;
+  private static final int BLOCK_PORTS = 24;
 
-  /** Test processes that run side by side take different blocks. */
-  private static final int FORKS = 10;
-
-  private static final int FORK = Integer.getInteger("fork", 0) % FORKS;
-  private static final int BLOCK_PORTS = 16;
-
-  /** Blocks go in turn, since one that was handed out looks free until its nodes have started. */
-  private static final AtomicInteger NEXT_BLOCK =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(BLOCKS));
+  /**
+   * A block looks free until its nodes have started. So this process listens on its last port for
+   * good, which keeps all other tests on the machine away from it.
+   */
+  private static final List<ServerSocket> RESERVED = new ArrayList<>();
 
   private final Path folder;
   private final Thread onExit = new Thread(this::destroy);
@@ -62,14 +59,23 @@ public final class TestCluster implements AutoCloseable {
     return cluster;
   }
 
-  /** The first of sixteen free ports, below those that the system gives to outgoing connections. */
-  public static int freePorts() {
-    while (true) {
-      int block = NEXT_BLOCK.getAndIncrement() % (BLOCKS / FORKS) * FORKS + FORK;
+  /** The first of 23 free ports, below those that the system gives to outgoing connections. */
+  public static synchronized int freePorts() {
+    for (int block = 0; block < BLOCKS; block++) {
       int first = FIRST_PORT + BLOCK_PORTS * block;
-      if (IntStream.range(first, first + BLOCK_PORTS).allMatch(TestCluster::isFree)) {
+      int last = first + BLOCK_PORTS - 1;
+      if (reserve(last) && IntStream.range(first, last).allMatch(TestCluster::isFree)) {
         return first;
       }
+    }
+    throw new IllegalStateException("no ports are free");
+  }
+
+  private static boolean reserve(int port) {
+    try {
+      return RESERVED.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException taken) {
+      return false;
     }
   }
 
