@@ -1,5 +1,6 @@
 package dev.hindsight.conformance;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Nodes of a deployment in {@code out}, each run on its own copy of its files. */
 final class Machines implements AutoCloseable {
@@ -27,6 +29,21 @@ final class Machines implements AutoCloseable {
   Machines(Path folder, Path out) {
     this.folder = folder;
     this.out = out;
+  }
+
+  /** Starts every node, and returns when all are ready. */
+  static Machines running(Path folder, Path out) throws IOException {
+    Machines machines = new Machines(folder, out);
+    try {
+      for (String name : LocalCluster.open(out).names()) {
+        machines.startOnItsOwnFiles(name);
+      }
+      machines.awaitReady();
+      return machines;
+    } catch (IOException | RuntimeException | AssertionError failure) {
+      machines.close();
+      throw failure;
+    }
   }
 
   Process process(String name) {
@@ -81,8 +98,16 @@ final class Machines implements AutoCloseable {
       assertTrue(
           Polling.await(
               Duration.ofMinutes(3),
-              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)));
+              () -> operator.reports(cluster.names()).values().stream().allMatch(wanted)),
+          () -> operator.reports(cluster.names()) + "\n" + logs());
     }
+  }
+
+  private String logs() {
+    return nodes.keySet().stream()
+        .map(
+            name -> assertDoesNotThrow(() -> Files.readString(folder.resolve(name).resolve("log"))))
+        .collect(Collectors.joining("\n"));
   }
 
   @Override

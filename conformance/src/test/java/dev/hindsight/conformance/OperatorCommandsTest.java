@@ -16,6 +16,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.Polling;
+import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.wire.Fiber;
@@ -137,11 +138,7 @@ class OperatorCommandsTest {
   @Test
   void aDrainDoesNotRefillANodeThatWasDrained(@TempDir Path folder) throws IOException {
     Path out = init(folder, 3, "--replicas=1", "--shards=3");
-    try (Machines machines = new Machines(folder, out)) {
-      for (String name : List.of("node-1", "node-2", "node-3")) {
-        machines.startOnItsOwnFiles(name);
-      }
-      machines.awaitReady();
+    try (Machines _ = Machines.running(folder, out)) {
       succeeds("cluster", "drain", "node-2", "--dir", out);
       succeeds("cluster", "drain", "node-3", "--dir", out);
       try (AdminClient operator = LocalCluster.open(out).connect()) {
@@ -168,11 +165,7 @@ class OperatorCommandsTest {
   @Test
   void commandsSideBySideAddANodeEach(@TempDir Path folder) throws Exception {
     Path out = init(folder, 3, "--replicas=1", "--shards=1");
-    try (Machines machines = new Machines(folder, out)) {
-      for (String name : List.of("node-1", "node-2", "node-3")) {
-        machines.startOnItsOwnFiles(name);
-      }
-      machines.awaitReady();
+    try (Machines _ = Machines.running(folder, out)) {
       int port = TestCluster.freePorts();
       List<Process> commands = new ArrayList<>();
       try (FileChannel lock = FileChannel.open(out.resolve("cluster.lock"), CREATE, WRITE);
@@ -215,9 +208,14 @@ class OperatorCommandsTest {
 
   private static Path init(Path folder, int machines, String replicas, String shards)
       throws IOException {
+    return init(folder, "127.0.0.1\n".repeat(machines), replicas, shards);
+  }
+
+  private static Path init(Path folder, String lines, String replicas, String shards)
+      throws IOException {
     int port = TestCluster.freePorts();
     Path out = folder.resolve("out");
-    Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1\n".repeat(machines));
+    Path hosts = Files.writeString(folder.resolve("hosts"), lines);
     succeeds(
         "cluster",
         "init",
@@ -236,9 +234,7 @@ class OperatorCommandsTest {
     Secrets operator = new Secrets(out);
     String name = LocalCluster.open(out).names().getFirst();
     Files.writeString(operator.issuedTo(name).adminToken(), "the-present-token");
-    try (Machines machines = new Machines(folder, out)) {
-      machines.startOnItsOwnFiles(name);
-      machines.awaitReady();
+    try (Machines machines = Machines.running(folder, out)) {
       succeeds(
           "cluster", "add-gateway", "--dir", out, "--host=127.0.0.1:" + TestCluster.freePorts());
       assertNotEquals(operator.rootToken(), operator.issuedTo("gateway-1").rootToken());
@@ -262,6 +258,51 @@ class OperatorCommandsTest {
     }
   }
 
+  @Test
+  void newCertificatesLeaveAGatewaysRootTokenAlone(@TempDir Path folder) throws IOException {
+    Path out = init(folder, 1, "--replicas=1", "--shards=1");
+    Secrets own = new Secrets(out).issuedTo("node-1");
+    Files.writeString(own.adminToken(), "the-present-token");
+    String certificate = Files.readString(own.certificate());
+    succeeds("cluster", "renew", "--dir", out);
+    assertNotEquals(certificate, Files.readString(own.certificate()));
+    assertEquals("the-present-token", own.rootToken());
+  }
+
+  @Test
+  void aReplacementKeepsTheZoneAndThePorts(@TempDir Path folder) throws IOException {
+    Path out =
+        init(
+            folder,
+            "127.0.0.1 east\n127.0.0.1 west\n127.0.0.1 north",
+            "--replicas=3",
+            "--shards=1");
+    try (Machines machines = Machines.running(folder, out)) {
+      NodeConfig former = LocalCluster.open(out).config().node("node-2");
+      machines.process("node-2").destroyForcibly().onExit().join();
+      succeeds("cluster", "replace", "node-2", "--dir", out, "--host=localhost");
+      NodeConfig next = LocalCluster.open(out).config().node("node-2");
+      assertEquals("west", next.zone());
+      assertEquals(former.address().replace("127.0.0.1", "localhost"), next.address());
+      assertEquals(former.httpAddress().port(), next.httpAddress().port());
+    }
+  }
+
+  @Test
+  void aStoreThatIsDownIsNotReportedAsSplit() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
+      cluster.command("split", "b");
+      cluster.local().process("node-2").kill();
+      failsWith("node-2", "cluster", "split", "b", "--dir", cluster.local().folder());
+      try (AdminClient operator = cluster.local().connect()) {
+        Layout layout = operator.layout();
+        assertEquals(2, layout.shardsOf(layout.store("b").id()).size());
+      }
+    }
+  }
+
   private static void signal(Process process, String name) throws Exception {
     assertEquals(0, new ProcessBuilder("kill", name, "" + process.pid()).start().waitFor());
   }
@@ -269,11 +310,7 @@ class OperatorCommandsTest {
   @Test
   void aPausedNodeIsNotTakenForRestarted(@TempDir Path folder) throws Exception {
     Path out = init(folder, 3, "--replicas=3", "--shards=1");
-    try (Machines machines = new Machines(folder, out)) {
-      for (String name : List.of("node-1", "node-2", "node-3")) {
-        machines.startOnItsOwnFiles(name);
-      }
-      machines.awaitReady();
+    try (Machines machines = Machines.running(folder, out)) {
       Process old = machines.process("node-1");
       signal(old, "-STOP");
       var restart =

@@ -24,6 +24,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * run again.
  */
 final class Changer implements AutoCloseable {
+  /** For how long a node may be missing before a command that needs it refuses to begin. */
+  static final Duration SPARE_LIMIT = Duration.ofSeconds(15);
+
   private static final Duration CATCH_UP_LIMIT = Duration.ofHours(6);
   private static final long EXIT_MILLIS = 1500;
   private static final Duration SILENCE_LIMIT = Duration.ofMinutes(5);
@@ -122,7 +126,7 @@ final class Changer implements AutoCloseable {
   }
 
   void finishCopy(Shard shard, String node, boolean voting) throws IOException {
-    awaitCopies(shard, List.of(node));
+    awaitCopy(shard, node);
     if (voting && !shard.voters().contains(node)) {
       Mirrors.noteAll(operator);
       amend(new LayoutChange.AddVoter(shard.id(), node));
@@ -145,7 +149,7 @@ final class Changer implements AutoCloseable {
             amend(new LayoutChange.AddMirrorCopy(shard.id(), node, host));
             System.out.println(node + " mirrors " + nameOf(shard) + ".");
           }
-          awaitCopies(shard, List.of(node));
+          awaitCopy(shard, node);
         }
       }
     }
@@ -176,22 +180,54 @@ final class Changer implements AutoCloseable {
     System.out.println(node + " no longer holds " + nameOf(shard) + ".");
   }
 
-  /** Waits until every copy of a store's shards on a node that answers has caught up. */
+  /** Waits until most voters of a store's shards, and every copy that answers, have caught up. */
   void awaitStore(String store) throws IOException {
     for (Shard shard : shards(store, null)) {
-      Map<String, NodeReport> reports = operator.reports(shard.nodes());
-      reports.values().removeIf(report -> !report.state().answers());
-      awaitCopies(shard, List.copyOf(reports.keySet()));
+      String name = nameOf(shard);
+      await(
+          "the replicas of " + name + " to catch up",
+          CATCH_UP_LIMIT,
+          () ->
+              answering(shard, name, SILENCE_LIMIT).stream()
+                  .allMatch(report -> report.readyShards().contains(shard.id())));
     }
   }
 
-  private void awaitCopies(Shard shard, List<String> nodes) throws IOException {
+  /** Refuses a change that the shard's replicas would not see through. */
+  void requireUp(Shard shard) throws IOException {
+    var _ = answering(shard, nameOf(shard), SPARE_LIMIT);
+  }
+
+  /** The reports of a shard's nodes that answer, once most of its voters do. */
+  private List<NodeReport> answering(Shard shard, String name, Duration patience) {
+    Map<String, NodeReport> reports = new HashMap<>();
+    BooleanSupplier enough =
+        () -> {
+          reports.putAll(operator.reports(shard.nodes()));
+          reports.values().removeIf(report -> !report.state().answers());
+          return shard.voters().stream().filter(reports::containsKey).count()
+              > shard.voters().size() / 2;
+        };
+    if (!Polling.await(patience, enough)) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "%s is down: start or replace %s"
+              .formatted(
+                  name,
+                  String.join(
+                      ", ",
+                      shard.voters().stream()
+                          .filter(node -> !reports.containsKey(node))
+                          .toList())));
+    }
+    return List.copyOf(reports.values());
+  }
+
+  private void awaitCopy(Shard shard, String node) throws IOException {
     await(
-        String.join(", ", nodes) + " to catch up with " + nameOf(shard),
+        node + " to catch up with " + nameOf(shard),
         CATCH_UP_LIMIT,
-        () ->
-            operator.reports(nodes).values().stream()
-                .allMatch(report -> report.readyShards().contains(shard.id())));
+        () -> operator.report(node).readyShards().contains(shard.id()));
   }
 
   /** Has a node's process end, and returns its life. A silent node is waited for. */

@@ -45,7 +45,7 @@ final class DrainCommand extends ChangeCommand {
     on.forEach(changer::requireReplicaNode);
     // Drains take turns, or each would fill the node that the other empties.
     try (FileChannel turn = FileChannel.open(file(changer, "drain.lock"), CREATE, WRITE);
-        FileLock _ = turn.lock()) {
+        FileLock _ = take(turn)) {
       // The drain before may have added nodes.
       changer.cluster().reconfigure(present -> present);
       // A split may leave new shards here meanwhile.
@@ -55,6 +55,15 @@ final class DrainCommand extends ChangeCommand {
       TextFiles.writePrivate(drainedMark(changer, name), "");
     }
     System.out.println(name + " holds nothing.");
+  }
+
+  private static FileLock take(FileChannel turn) throws IOException {
+    FileLock free = turn.tryLock();
+    if (free != null) {
+      return free;
+    }
+    System.out.println("Waiting for another drain to end.");
+    return turn.lock();
   }
 
   private static Path file(Changer changer, String fileName) {

@@ -34,8 +34,6 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that add, replace, remove and restart nodes. */
 final class NodeCommands {
-  private static final Duration SPARE_LIMIT = Duration.ofSeconds(15);
-
   private NodeCommands() {}
 
   /** Where a node of a cluster on real machines runs. */
@@ -51,17 +49,28 @@ final class NodeCommands {
 
     /**
      * Issues the node's files, and tells the cluster where it will be. It is named under the lock.
+     *
+     * @param former the node whose place it takes, and so by default its ports and its zone
      */
-    void put(Changer changer, Supplier<String> naming, List<Role> roles) throws IOException {
+    void put(
+        Changer changer, Supplier<String> naming, List<Role> roles, @Nullable NodeConfig former)
+        throws IOException {
       LocalCluster cluster = changer.cluster();
       if (host == null) {
         throw Usage.error("give the node's --host");
       }
       changer.operator().layout();
       ClusterConfig config = cluster.config();
-      int usualPort = ((Address.Tcp) Address.parse(config.nodes().getFirst().address())).port();
-      Host place = Host.of(host, zone, usualPort, List.of());
-      int httpPort = port == null ? config.gateways().getFirst().getPort() : port;
+      NodeConfig model = former == null ? config.nodes().getFirst() : former;
+      Address.Tcp usual = (Address.Tcp) Address.parse(model.address());
+      // A host that was given no zone is a zone of its own, which its successor is not in.
+      boolean inherits = zone == null && former != null && !usual.host().equals(former.zone());
+      Host place = Host.of(host, inherits ? model.zone() : zone, usual.port(), List.of());
+      int usualHttp =
+          model.has(Role.GATEWAY)
+              ? model.httpAddress().port()
+              : config.gateways().getFirst().getPort();
+      int httpPort = port == null ? usualHttp : port;
       AtomicReference<String> named = new AtomicReference<>("");
       cluster.reconfigure(
           present ->
@@ -102,7 +111,7 @@ final class NodeCommands {
         machine.requireUnused();
         changer.awaitReady(changer.spawn(namePrefix, role).name(), 0);
       } else {
-        machine.put(changer, () -> cluster.freeName(namePrefix), List.of(role));
+        machine.put(changer, () -> cluster.freeName(namePrefix), List.of(role), null);
       }
     }
   }
@@ -128,7 +137,7 @@ final class NodeCommands {
       name = "replace",
       description = {
         "Put an empty node in the place of a dead one, of any role. It fills itself from its peers.",
-        "Locally, its old files are moved to replaced/."
+        "It keeps that one's zone and ports, unless others are given. Locally, its old files are moved to replaced/."
       })
   static final class Replace extends ChangeCommand {
     @Parameters(paramLabel = "NAME")
@@ -156,7 +165,7 @@ final class NodeCommands {
         changer.awaitReady(name, 0);
         System.out.println(name + " is ready.");
       } else {
-        machine.put(changer, () -> name, node.roles());
+        machine.put(changer, () -> name, node.roles(), node);
       }
     }
 
@@ -183,7 +192,7 @@ final class NodeCommands {
       // Just after another change, a copy may be catching up for a moment.
       Usage.require(
           Polling.await(
-              SPARE_LIMIT,
+              Changer.SPARE_LIMIT,
               () ->
                   changer.operator().reports(others).values().stream()
                           .filter(report -> report.state().isReady())
@@ -201,7 +210,7 @@ final class NodeCommands {
         && changer.operator().report(node.name()).state().isReady()) {
       Usage.require(
           Polling.await(
-              SPARE_LIMIT,
+              Changer.SPARE_LIMIT,
               () ->
                   changer.operator().reports(others).values().stream()
                       .anyMatch(report -> report.state().isReady())),

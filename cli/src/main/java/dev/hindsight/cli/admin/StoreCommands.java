@@ -154,6 +154,7 @@ final class StoreCommands {
     @Override
     void change(Changer changer) throws IOException {
       for (Shard shard : changer.shards(target.store, target.shard)) {
+        changer.requireUp(shard);
         changer.amend(new LayoutChange.SplitShard(shard.id()));
         changer.awaitStore(target.store);
         System.out.printf(
@@ -172,6 +173,9 @@ final class StoreCommands {
     @Override
     void change(Changer changer) throws IOException {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
+      for (Shard shard : changer.shards(mirror.store(), null)) {
+        changer.requireUp(shard);
+      }
       changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
       Mirrors.note(mirror, changer.operator());
       changer.awaitStore(mirror.store());

@@ -95,7 +95,8 @@ class QueriesTest extends OnSmallCluster {
     String path = "/shapes/" + shape;
     SmallCluster.await(() -> client.get(path).status() == 200);
     Client keyed = client.with("Idempotency-Key", "pin");
-    assertTrue(keyed.send("POST", path + "/pin?plan=baseline").ok().json().get("pinned").asBoolean());
+    assertTrue(
+        keyed.send("POST", path + "/pin?plan=baseline").ok().json().get("pinned").asBoolean());
     client.send("POST", path + "/unpin").ok();
     keyed.send("POST", path + "/pin?plan=baseline").ok();
     assertEquals(false, client.get(path).json().get("pinned").asBoolean());

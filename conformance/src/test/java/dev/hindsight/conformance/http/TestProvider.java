@@ -2,8 +2,6 @@ package dev.hindsight.conformance.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.wire.Fiber;
-import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -16,12 +14,14 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The two documents of an OpenID Connect provider, and tokens with any claims. */
 final class TestProvider implements AutoCloseable {

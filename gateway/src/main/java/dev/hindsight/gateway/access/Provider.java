@@ -1,8 +1,5 @@
 package dev.hindsight.gateway.access;
 
-import dev.hindsight.core.HindsightException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -18,6 +15,7 @@ import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import java.text.ParseException;
 import java.time.Instant;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -2,8 +2,6 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
@@ -15,15 +13,15 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +102,10 @@ final class ProviderKeys {
 
   /** Other gateways' clocks may be wrong, so a fetch outranks what they stored before it. */
   private @Nullable Fetched newest() {
-    if (problem == null && own != null && own.isWithin(DUE) && Objects.equals(storedThen, storedText())) {
+    if (problem == null
+        && own != null
+        && own.isWithin(DUE)
+        && Objects.equals(storedThen, storedText())) {
       return own;
     }
     return Stream.of(own, stored())

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
@@ -13,11 +11,13 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Shapes and their plans, running queries, predicates and tokens.

@@ -121,20 +121,25 @@ public final class Deployment {
     Secrets secrets = new Secrets(folder);
     Authority authority = Authority.read(secrets);
     for (NodeConfig node : names.stream().map(config::node).toList()) {
-      equip(node, config.settings(), authority, secrets);
+      certify(node, config.settings(), authority, secrets.issuedTo(node.name()));
     }
   }
 
-  private static void equip(
-      NodeConfig node, Settings settings, Authority authority, Secrets operator)
+  private static void certify(NodeConfig node, Settings settings, Authority authority, Secrets own)
       throws IOException {
-    Secrets own = operator.issuedTo(node.name());
     List<String> hosts = new ArrayList<>();
     hosts.add(((Address.Tcp) Address.parse(node.address())).host());
     if (node.has(Role.GATEWAY)) {
       settings.balancers().forEach(name -> hosts.add(name.replaceFirst(":\\d+$", "")));
     }
     authority.issue(node.name(), hosts, own);
+  }
+
+  private static void equip(
+      NodeConfig node, Settings settings, Authority authority, Secrets operator)
+      throws IOException {
+    Secrets own = operator.issuedTo(node.name());
+    certify(node, settings, authority, own);
     TextFiles.writePrivate(
         own.folder().resolve("node.env"), "HINDSIGHT_NODE=" + node.name() + "\n");
     if (node.has(Role.GATEWAY)) {
