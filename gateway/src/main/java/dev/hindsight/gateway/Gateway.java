@@ -20,6 +20,7 @@ import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.LastingReads;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
+import dev.hindsight.gateway.call.SnapshotKeeper;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
 import dev.hindsight.gateway.http.CertificateWatch;
@@ -71,7 +72,7 @@ public final class Gateway implements AutoCloseable {
 
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("gateway-chores").daemon().factory());
+          3, Thread.ofPlatform().name("gateway-chores").daemon().factory());
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("gateway-worker-", 0).daemon().factory());
@@ -216,6 +217,11 @@ public final class Gateway implements AutoCloseable {
         news::ask, AccessNews.ASK_SECONDS, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(
+        () -> SnapshotKeeper.remind(network, running),
+        SnapshotKeeper.ROUND_SECONDS,
+        SnapshotKeeper.ROUND_SECONDS,
+        TimeUnit.SECONDS);
     if (certificate != null) {
       chores.scheduleWithFixedDelay(
           () -> certificate.renewal().ifPresent(server::secureWith),

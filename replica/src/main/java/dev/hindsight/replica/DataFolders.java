@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
@@ -12,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,12 +134,22 @@ final class DataFolders implements AutoCloseable {
     return current.store;
   }
 
-  /** It does not block. */
+  /** See {@link ShardStore#view}. */
   ShardView view(long version) {
+    return requireNonNull(view(version, ShardStore::view));
+  }
+
+  /** Null if it would block. */
+  @Nullable ShardView viewAtHand(long version) {
+    return view(version, ShardStore::viewAtHand);
+  }
+
+  private @Nullable ShardView view(
+      long version, BiFunction<ShardStore, Long, @Nullable ShardView> opener) {
     Data data = current;
     boolean inRange = version >= data.inRangeFrom;
-    ShardView view = data.store.view(version);
-    return inRange ? view : new RangeView(view, shard);
+    ShardView view = opener.apply(data.store, version);
+    return inRange || view == null ? view : new RangeView(view, shard);
   }
 
   ShardOffer lend(Loans loans, long leastVersion, KeptStates kept) throws IOException {

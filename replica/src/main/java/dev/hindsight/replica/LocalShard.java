@@ -117,6 +117,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return data.view(version);
   }
 
+  /** The same without blocking. */
+  CompletableFuture<ShardView> open(long version) {
+    ShardView atHand = data.viewAtHand(version);
+    return atHand != null
+        ? CompletableFuture.completedFuture(atHand)
+        : Blocking.call(threads, () -> view(version));
+  }
+
   ShardStore store() {
     return data.store();
   }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Hosts whichever shards the ledger's layout gives this node, as a voter or a follower. */
 public final class ReplicaServer implements ShardViews, AutoCloseable {
@@ -96,22 +97,22 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
                 .formatted(shard, self, applied));
       }
       if (life.replica().hasApplied(lastCommit)) {
-        return CompletableFuture.completedFuture(view(life, version));
+        return view(life, version);
       }
       if (life.disk().awaitsLoad()) {
         // A majority prepared it before it committed, so another copy can answer now.
         throw new HindsightException(
             ErrorCode.NOT_READY, "shard " + shard + " on " + self + " is still taking in a load");
       }
-      return life.replica().awaitApplied(lastCommit).thenApply(_ -> view(life, version));
+      return life.replica().awaitApplied(lastCommit).thenCompose(_ -> view(life, version));
     } catch (HindsightException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
   }
 
-  private static ShardView view(HostedShard.Life life, long version) {
+  private static CompletableFuture<ShardView> view(HostedShard.Life life, long version) {
     try {
-      return life.disk().view(version);
+      return life.disk().open(version);
     } catch (HindsightException failure) {
       throw failure.code() == ErrorCode.VERSION_GONE
           ? failure
@@ -143,6 +144,13 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
           Blocking.run(aside, () -> hosting.dossier().note(mark)).thenApply(_ -> NOTHING);
       case ReplicaRequest.ReadDossier _ ->
           Blocking.call(aside, () -> hosting.dossier().whole().encode(new Encoder()).toBytes());
+      case ReplicaRequest.KeepVersions(List<Long> versions) -> {
+        hosting
+            .all()
+            .flatMap(hosted -> Stream.ofNullable(hosted.life()))
+            .forEach(life -> versions.forEach(life.disk().store()::keep));
+        yield NO_REPLY;
+      }
       default -> handle(lifeOf(shard), request);
     };
   }

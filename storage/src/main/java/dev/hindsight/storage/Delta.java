@@ -1,8 +1,10 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -31,7 +33,10 @@ final class Delta {
   /** By graph: the first entry that cleared it. */
   private final int[] clearedBy;
 
-  /** By entry: subject, predicate, object and {@code graph << 1 | deleted}. */
+  /**
+   * By entry: subject, predicate, object and {@code graph << 1 | deleted}. A clear has a graph
+   * alone.
+   */
   private final int[] entries;
 
   /** By entry: the entry that overrode it. A clear overrides itself, so it is never a row. */
@@ -101,6 +106,7 @@ final class Delta {
   void clear(Term graph) {
     int id = intern(graph);
     size++;
+    entries[4 * size + 3] = id << 1;
     overriddenBy[size] = size;
     for (int entry = newestInGraph[id]; entry != 0; entry = previousInGraph[entry]) {
       if (overriddenBy[entry] == 0) {
@@ -166,6 +172,54 @@ final class Delta {
     }
     int found = Arrays.binarySearch(versions, 1, published + 1, version);
     return snapshots[found >= 0 ? found : -found - 2];
+  }
+
+  /** All of one that is no longer appended to. */
+  Snapshot whole() {
+    return snapshots[commits];
+  }
+
+  /** Only once it is no longer appended to. */
+  void write(StoredFile.Output output) throws IOException {
+    output.buffer().number(capacity).number(termCount).number(commits);
+    for (int id = 1; id <= termCount; id++) {
+      output.buffer().bytes(terms[id]);
+    }
+    for (int commit = 1, at = 4; commit <= commits; commit++) {
+      int limit = snapshots[commit].limit;
+      output.buffer().number(versions[commit]).number(limit);
+      while (at < 4 * (limit + 1)) {
+        output.buffer().number(entries[at++]);
+      }
+    }
+  }
+
+  /** Makes again the changes of one that was written. */
+  static Delta read(Decoder in) {
+    Delta delta = new Delta(in.natural());
+    Term[] terms = new Term[in.natural() + 1];
+    int commits = in.natural();
+    for (int id = 1; id < terms.length; id++) {
+      terms[id] = Term.wrap(in.bytes());
+    }
+    while (delta.commits < commits) {
+      long version = in.number();
+      for (int limit = in.natural(); delta.size < limit; ) {
+        int subject = in.natural();
+        int predicate = in.natural();
+        int object = in.natural();
+        int tag = in.natural();
+        if (predicate == 0) {
+          delta.clear(terms[tag >>> 1]);
+        } else {
+          delta.put(
+              new Quad(terms[subject], terms[predicate], terms[object], terms[tag >>> 1]),
+              (tag & 1) != 0);
+        }
+      }
+      delta.commit(version);
+    }
+    return delta;
   }
 
   private int intern(Term term) {

@@ -81,6 +81,8 @@ final class DurableState {
       } finally {
         written.forEach(Segment::release);
         generation.release();
+        // Here, so that writes cannot retire generations faster than they leave memory.
+        timeline.past.tidy();
       }
     }
   }
@@ -207,7 +209,7 @@ final class DurableState {
         next.addAll(from, written);
         publish(version, next, swap);
         for (Segment input : inputs) {
-          Files.delete(input.path);
+          timeline.past.adopt(input);
         }
       }
     }

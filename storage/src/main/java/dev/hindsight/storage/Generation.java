@@ -43,6 +43,16 @@ final class Generation {
     }
   }
 
+  /** A generation that had left memory. The caller is the one holder. */
+  static Generation restored(long version, TermNumbering known, List<Layer> sealed, Delta delta) {
+    TermNumbering terms = known.rebuilt(sealed);
+    try {
+      return new Generation(version, Stack.of(terms, sealed), delta, delta.commits());
+    } finally {
+      terms.release();
+    }
+  }
+
   private Generation(long sealedVersion, Stack sealed, Delta delta, int commits) {
     this.sealedVersion = sealedVersion;
     this.sealed = sealed;

@@ -106,6 +106,7 @@ final class Maintenance {
     try {
       work.run();
     } catch (NotWritten thrown) {
+      timeline.past.giveWay();
       cause =
           new HindsightException(
               ErrorCode.NOT_READY, "a shard cannot write to its disk: " + thrown.getMessage());

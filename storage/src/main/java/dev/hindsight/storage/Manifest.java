@@ -50,10 +50,7 @@ record Manifest(long version, List<Entry> segments) {
   }
 
   static Manifest read(Path path) throws IOException {
-    StoredFile.check(path, MARKER);
-    byte[] bytes = Files.readAllBytes(path);
-    Decoder in =
-        new Decoder(bytes, StoredFile.HEADER_BYTES, bytes.length - StoredFile.HEADER_BYTES);
+    Decoder in = StoredFile.body(path, MARKER);
     return new Manifest(in.number(), in.list(Manifest::readEntry));
   }
 

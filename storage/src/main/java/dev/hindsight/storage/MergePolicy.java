@@ -60,6 +60,7 @@ final class MergePolicy {
   static int start(List<Candidate> segments, int ratio) {
     int start = segments.size();
     long newerRows = 0;
+    long allRows = 0;
     for (int i = segments.size() - 1; i >= 0; i--) {
       Candidate segment = segments.get(i);
       boolean resting =
@@ -69,10 +70,14 @@ final class MergePolicy {
           resting
               ? newerRows >= NEWER_PER_RESTING_ROW * (segment.rows - segment.hidden)
               : ratio * (newerRows + segment.hidden) >= segment.rows;
+      allRows += segment.rows;
       if (newerRows > 0 && due) {
         start = i;
+        // They become one segment, however many have piled up behind a slow merge.
+        newerRows = Math.max(FLOOR_ROWS, allRows);
+      } else {
+        newerRows += Math.max(FLOOR_ROWS, segment.rows);
       }
-      newerRows += Math.max(FLOOR_ROWS, segment.rows);
     }
     return start;
   }

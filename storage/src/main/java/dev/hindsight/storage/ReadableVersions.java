@@ -2,94 +2,74 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.MemoryAccount;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The readable versions of a shard: the current {@link Generation}, and earlier ones for a grace
- * period. Writers synchronize on it, and readers do not.
+ * The readable versions of a shard: the current {@link Generation}, and the {@link PastVersions}.
+ * Writers synchronize on it, and readers do not.
  */
 final class ReadableVersions {
   /** A delta is scanned by chains, so it stays small. A bigger change is sealed at once. */
   static final int MAX_DELTA_ENTRIES = 8192;
 
-  static final int MAX_RETIRED = 32;
-
-  /** Bounds the grace period's memory: a delta takes about 300 bytes for each entry. */
-  private static final int MAX_RETIRED_ENTRIES = 12 * MAX_DELTA_ENTRIES;
-
-  /** The same for long terms, while the deltas of all shards take more than their share. */
-  private static final long MAX_RETIRED_TERM_BYTES = 16 << 20;
-
-  private static final MemoryAccount DELTAS =
-      MemoryAccount.PROCESS.share(Runtime.getRuntime().maxMemory() / 4);
-
   private static final int MIN_DELTA_ENTRIES = 256;
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** Held through a slow {@link Renumbering}. Applying and flushing never take it. */
   final Object renumbering = new Object();
 
-  /** Newest first. Empty once closed. */
-  private volatile Generation[] generations;
+  final PastVersions past;
 
-  /** When each earlier generation was retired, oldest first. */
-  private final Deque<Long> retiredNanos = new ArrayDeque<>();
+  /** Null once closed. */
+  private volatile @Nullable Generation newest;
 
-  /** The terms of the deltas that generations hold. */
-  private final MemoryAccount.Holding memory = DELTAS.open();
-
-  private boolean expiryScheduled;
   private volatile long applied;
 
-  ReadableVersions(long version, List<Segment> segments) {
-    generations =
-        new Generation[] {Generation.sealing(version, Stack.EMPTY, segments, MIN_DELTA_ENTRIES)};
+  ReadableVersions(long version, List<Segment> segments, PastVersions past) {
+    newest = Generation.sealing(version, Stack.EMPTY, segments, MIN_DELTA_ENTRIES);
     applied = version;
+    this.past = past;
   }
 
   long applied() {
     return applied;
   }
 
-  /** The generation that covers a version, which the caller must release. */
-  Generation hold(long version) {
+  /** The generation that covers a version, which the caller must release. Null if it is on disk. */
+  @Nullable Generation tryHold(long version) {
     while (true) {
-      Generation[] known = open();
-      int index = 0;
-      while (index < known.length && known[index].sealedVersion > version) {
-        index++;
+      Generation current = current();
+      if (current.sealedVersion > version) {
+        return past.tryHold(version);
       }
-      if (index == known.length) {
-        throw new HindsightException(
-            ErrorCode.VERSION_GONE,
-            "version %d is gone: the oldest is %d"
-                .formatted(version, known[index - 1].sealedVersion));
-      }
-      if (known[index].tryRetain()) {
-        return known[index];
+      if (current.tryRetain()) {
+        return current;
       }
     }
   }
 
-  private Generation[] open() {
-    Generation[] known = generations;
-    if (known.length == 0) {
-      throw new HindsightException(ErrorCode.NOT_READY, "the shard is closed");
+  /** The same, from the disk if need be. */
+  Generation hold(long version) {
+    Generation atHand = tryHold(version);
+    if (atHand != null) {
+      return atHand;
     }
-    return known;
+    Generation current = hold(Long.MAX_VALUE);
+    try {
+      return past.hold(version, current.sealed.terms);
+    } finally {
+      current.release();
+    }
   }
 
   private Generation current() {
-    return open()[0];
+    Generation current = newest;
+    if (current == null) {
+      throw new HindsightException(ErrorCode.NOT_READY, "the shard is closed");
+    }
+    return current;
   }
 
   Stack sealed() {
@@ -152,10 +132,15 @@ final class ReadableVersions {
     int capacity =
         Math.clamp(4L * (current.delta.size() + room), MIN_DELTA_ENTRIES, MAX_DELTA_ENTRIES);
     Generation next = Generation.sealing(version, current.at(Long.MAX_VALUE), more, capacity);
-    generations =
-        Stream.concat(Stream.of(next), Arrays.stream(generations)).toArray(Generation[]::new);
-    retiredNanos.addLast(System.nanoTime());
-    expire();
+    boolean coversSome = current.sealedVersion < version;
+    if (coversSome) {
+      past.add(current, version);
+    }
+    newest = next;
+    past.followedBy(next);
+    if (!coversSome) {
+      current.release();
+    }
   }
 
   /**
@@ -167,11 +152,9 @@ final class ReadableVersions {
     try {
       if (current() == expected) {
         restacked.follow();
-        Generation[] next = generations.clone();
-        next[0] = restacked;
-        generations = next;
+        newest = restacked;
         unwanted = expected;
-        expire();
+        past.followedBy(restacked);
       }
       return unwanted == expected;
     } finally {
@@ -190,59 +173,14 @@ final class ReadableVersions {
     return count;
   }
 
-  private void expire() {
-    while (!retiredNanos.isEmpty()
-        && (retiredNanos.size() > MAX_RETIRED
-            || retiredEntries() > MAX_RETIRED_ENTRIES
-            || System.nanoTime() - retiredNanos.getFirst() >= GRACE_NANOS)) {
-      retiredNanos.removeFirst();
-      dropOldest();
+  void close() {
+    synchronized (this) {
+      Generation last = newest;
+      newest = null;
+      if (last != null) {
+        last.release();
+      }
     }
-    memory.insist(termBytes(generations.length));
-    // The newest of them stays, for the queries that began just before it was retired.
-    while (retiredNanos.size() > 1
-        && DELTAS.heldBytes() > DELTAS.limitBytes()
-        && memory.bytes() - termBytes(1) > MAX_RETIRED_TERM_BYTES) {
-      retiredNanos.removeFirst();
-      dropOldest();
-      memory.insist(termBytes(generations.length));
-    }
-    if (!retiredNanos.isEmpty() && !expiryScheduled) {
-      expiryScheduled = true;
-      CompletableFuture.delayedExecutor(GRACE_NANOS, TimeUnit.NANOSECONDS, StorageThreads.THREADS)
-          .execute(this::expireOnTimer);
-    }
-  }
-
-  /** Of the deltas that so many of the newest generations hold. */
-  private long termBytes(int newest) {
-    return Arrays.stream(generations, 0, newest)
-        .flatMap(Generation::deltas)
-        .distinct()
-        .mapToLong(Delta::termBytes)
-        .sum();
-  }
-
-  private int retiredEntries() {
-    return Arrays.stream(generations).skip(1).mapToInt(retired -> retired.delta.capacity).sum();
-  }
-
-  private synchronized void expireOnTimer() {
-    expiryScheduled = false;
-    expire();
-  }
-
-  private void dropOldest() {
-    Generation oldest = generations[generations.length - 1];
-    generations = Arrays.copyOf(generations, generations.length - 1);
-    oldest.release();
-  }
-
-  synchronized void close() {
-    retiredNanos.clear();
-    Generation[] all = generations;
-    generations = new Generation[0];
-    memory.close();
-    Arrays.stream(all).forEach(Generation::release);
+    past.close();
   }
 }

@@ -127,6 +127,11 @@ final class Segment implements Layer {
     holders.incrementAndGet();
   }
 
+  /** Fails only if every holder has let go. */
+  boolean tryRetain() {
+    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
   @Override
   public void release() {
     if (holders.decrementAndGet() == 0) {

@@ -12,13 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of one shard, in a folder of its own. One thread at a time applies changes; any
- * thread may call the rest. Only {@link #view}, the getters and small changes are fit for an event
- * loop. There is no log: after a restart the caller applies again what lies above {@link
+ * thread may call the rest. Only {@link #viewAtHand}, the getters and small changes are fit for an
+ * event loop. There is no log: after a restart the caller applies again what lies above {@link
  * #durableVersion}.
  *
  * <p>After damage, {@link #failure} completes and calls throw it. A full disk only fails the calls
@@ -31,8 +32,14 @@ public final class ShardStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final PreparedLoads loads;
 
-  private ShardStore(Path directory, long version, List<Segment> segments, Residence residence) {
-    timeline = new ReadableVersions(version, segments);
+  private ShardStore(
+      Path directory,
+      long version,
+      List<Segment> segments,
+      Residence residence,
+      LongSupplier nanos) {
+    timeline =
+        new ReadableVersions(version, segments, new PastVersions(directory, residence, nanos));
     loads = new PreparedLoads(directory, timeline, residence);
     durable = new DurableState(directory, timeline, segments, residence);
     maintenance = new Maintenance(timeline, durable, residence);
@@ -44,7 +51,7 @@ public final class ShardStore implements AutoCloseable {
    * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code UNSUPPORTED}.
    */
   public static ShardStore open(Path directory) {
-    return open(directory, Residence.BUDGETED);
+    return open(directory, Residence.BUDGETED, System::nanoTime);
   }
 
   /**
@@ -52,7 +59,7 @@ public final class ShardStore implements AutoCloseable {
    * segment is large, merges leave that alone: see {@link #unmergedBytes}.
    */
   public static ShardStore openResident(Path directory) {
-    return open(directory, Residence.RESIDENT);
+    return open(directory, Residence.RESIDENT, System::nanoTime);
   }
 
   /** Keeps this process's other stores within their budget, so that a resident one has room. */
@@ -60,7 +67,7 @@ public final class ShardStore implements AutoCloseable {
     SegmentMemory.leaveSpareMemory();
   }
 
-  private static ShardStore open(Path directory, Residence residence) {
+  static ShardStore open(Path directory, Residence residence, LongSupplier nanos) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);
@@ -77,7 +84,8 @@ public final class ShardStore implements AutoCloseable {
       // A process that died may have renamed this manifest into place without syncing the folder.
       Folders.sync(directory);
       removeLeftovers(directory, segments);
-      return new ShardStore(directory, manifest.version(), segments, residence);
+      Folders.delete(directory.resolve(PastFiles.FOLDER));
+      return new ShardStore(directory, manifest.version(), segments, residence, nanos);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {
@@ -191,8 +199,9 @@ public final class ShardStore implements AutoCloseable {
   /**
    * The state after all changes at or below a version, which the caller knows to be applied. The
    * version may be above {@link #appliedVersion}. One that is too old fails as {@code
-   * VERSION_GONE}: a version lasts for a minute after the next flush, or for 32 flushes at most (12
-   * if they are full).
+   * VERSION_GONE}: a version lasts for a minute after the next flush, after it was last read, or
+   * after it was last {@linkplain #keep asked for}. It may have to be read from the disk, but never
+   * in a resident store.
    */
   public ShardView view(long version) {
     return view(version, null);
@@ -202,6 +211,18 @@ public final class ShardStore implements AutoCloseable {
   public ShardView view(long version, @Nullable Predicate<Term> graphs) {
     maintenance.checkInService();
     return timeline.hold(version).view(version, graphs);
+  }
+
+  /** The same, or null if that would block. */
+  public @Nullable ShardView viewAtHand(long version) {
+    maintenance.checkInService();
+    Generation generation = timeline.tryHold(version);
+    return generation == null ? null : generation.view(version, null);
+  }
+
+  /** Keeps a version for another minute, unless it is gone. It does not block. */
+  public void keep(long version) {
+    timeline.past.keep(version);
   }
 
   /** Flushes, and pins the durable state. */

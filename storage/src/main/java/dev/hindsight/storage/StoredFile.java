@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -69,6 +70,13 @@ final class StoredFile {
       }
       return (int) checksum.getValue();
     }
+  }
+
+  /** Checks a small file, and reads it whole. */
+  static Decoder body(Path path, int marker) throws IOException {
+    check(path, marker);
+    byte[] bytes = Files.readAllBytes(path);
+    return new Decoder(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
   }
 
   /** Fills a buffer from a place in a file, and returns it ready to be read. */

@@ -22,13 +22,16 @@
  *       at start-up unless the manifest names it.
  *   <li>{@code checkpoint-NAME/}: Hard links to the segments that a peer is copying. Removed at
  *       start-up.
+ *   <li>{@code past/}: The segments and deltas that only earlier versions have. Removed at
+ *       start-up.
  *   <li>{@code ../kept/FROM-TO/}: A manifest and hard links: the shard as it was at those versions,
  *       for a rollback.
  * </ul>
  *
- * <p>Every file is a 4-byte marker ({@code HSEG} or {@code HMAN}), the format version, the body,
- * and a CRC-32C of all that, little-endian. A wrong checksum or a missing file is {@code CORRUPT}.
- * A sound file in another format is {@code UNSUPPORTED}, and the message names both formats.
+ * <p>Every file is a 4-byte marker ({@code HSEG}, {@code HMAN} or {@code HDEL}), the format
+ * version, the body, and a CRC-32C of all that, little-endian. A wrong checksum or a missing file
+ * is {@code CORRUPT}. A sound file in another format is {@code UNSUPPORTED}, and the message names
+ * both formats.
  *
  * <p>Every byte that a query reads has been checked since it left the disk, at any size of data.
  * Nothing is mapped.
@@ -78,9 +81,10 @@
  *   <li>Merges of 262,144 terms or more take turns: one for a shard, and in a process one for each
  *       2 GiB of its heap limit. Small merges and flushes go on meanwhile. A file is synced every
  *       64 MiB as it is written.
- *   <li>A version stays readable for at least a minute after the next flush, but for no more than
- *       32 flushes, or 12 of a full delta. After that, or after a restart, it is {@code
- *       VERSION_GONE}. An open view is never affected.
+ *   <li>A version stays readable for a minute after the next flush, and after it was last read or
+ *       asked for. Past 32 flushes, or 12 of a full delta, it waits on disk, and a resident store
+ *       drops it. After that, a restart or a full disk, it is {@code VERSION_GONE}. An open view is
+ *       never affected.
  * </ul>
  *
  * <ul>

@@ -30,6 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PreparedLoadsTest {
   @TempDir Path scratch;
 
+  private PastVersions past() {
+    return new PastVersions(scratch, Residence.BUDGETED, System::nanoTime);
+  }
+
   @Test
   void aPreparedLoadIsAppliedWithoutLinkingWhateverCameInBetween() {
     try (ShardStore store = ShardStore.open(scratch.resolve("shard"))) {
@@ -78,7 +82,7 @@ class PreparedLoadsTest {
   @Timeout(60)
   void loadsThatWaitAreLinkedTogetherUnlessOneIsDamaged(boolean damaged) throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("shard"));
-    ReadableVersions timeline = new ReadableVersions(0, List.of());
+    ReadableVersions timeline = new ReadableVersions(0, List.of(), past());
     PreparedLoads loads = new PreparedLoads(folder, timeline, Residence.BUDGETED);
     ShardChange own = Quads.loading(scratch, Quads.range(0, 100));
     ShardChange other = Quads.loading(scratch, Quads.range(50, 150));
@@ -125,7 +129,7 @@ class PreparedLoadsTest {
     Path file = Quads.build(scratch, 1 << 26, Quads.range(0, 100)).files().getFirst();
     Segment old = Segment.open(file, false, Residence.BUDGETED);
     Segment merged = Segment.open(file, false, Residence.BUDGETED);
-    ReadableVersions timeline = new ReadableVersions(1, List.of(old));
+    ReadableVersions timeline = new ReadableVersions(1, List.of(old), past());
     ShardChange load = Quads.loading(scratch, Quads.range(50, 150));
     PreparedLoads.Load prepared =
         new PreparedLoads(folder, timeline, Residence.BUDGETED).take(load);

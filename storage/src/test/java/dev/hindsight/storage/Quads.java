@@ -94,9 +94,10 @@ final class Quads {
     return quads;
   }
 
+  /** Without those of earlier versions. */
   static List<Path> files(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths.toList();
+      return paths.filter(path -> !path.endsWith(PastFiles.FOLDER)).toList();
     }
   }
 }

@@ -61,8 +61,9 @@ class ShardStoreTest {
   }
 
   @Test
-  void anOldVersionIsRightOrGoneButAnOpenViewLasts() {
-    try (ShardStore store = open()) {
+  void anOldVersionIsRightUntilARestartAndAnOpenViewLasts() {
+    try (ShardStore store =
+        ShardStore.open(scratch.resolve("shard"), Residence.BUDGETED, () -> 0)) {
       store.apply(1, slide(1));
       store.flush();
       try (ShardView held = store.view(1)) {
@@ -73,13 +74,9 @@ class ShardStoreTest {
         store.awaitIdle();
         assertEquals(window(1), Quads.all(held));
       }
-      int oldest = 60 - ReadableVersions.MAX_RETIRED;
-      for (int version = oldest; version <= 60; version++) {
+      for (int version = 1; version <= 60; version++) {
         assertEquals(window(version), Quads.all(store, version));
       }
-      assertEquals(
-          ErrorCode.VERSION_GONE,
-          assertThrows(HindsightException.class, () -> store.view(oldest - 1)).code());
     }
     try (ShardStore store = open()) {
       assertEquals(
@@ -108,9 +105,8 @@ class ShardStoreTest {
       for (int version = 2; version <= 40; version++) {
         store.apply(version, slide(50 + version));
         store.flush();
-        // Segments that pile up behind a slow merge would rightly be worth a large one.
-        store.awaitIdle();
       }
+      store.awaitIdle();
       List<Path> after = Quads.files(scratch.resolve("shard"));
       assertTrue(after.containsAll(before));
       assertEquals(before.size() + 1, after.size());

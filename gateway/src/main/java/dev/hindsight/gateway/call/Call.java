@@ -67,6 +67,7 @@ public final class Call implements AutoCloseable {
   private long usedBeforeNanos;
   private volatile String text = "";
   private volatile String shape = "";
+  private volatile @Nullable Catalog queried;
 
   /** Refuses a caller with no valid token. */
   public Call(Backend backend, Exchange exchange) {
@@ -283,6 +284,7 @@ public final class Call implements AutoCloseable {
   /** The query as this caller may run it, on this call's snapshot. */
   public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
     name(parsed);
+    queried = catalog();
     return new Query(
         parsed.shape(),
         parsed.parameters(),
@@ -298,6 +300,11 @@ public final class Call implements AutoCloseable {
             ? ServingCopy.NONE
             : backend.copy(),
         position);
+  }
+
+  /** The snapshot of its latest query, if it has made one. Any thread may ask. */
+  @Nullable Catalog queried() {
+    return queried;
   }
 
   /** The dataset that two parameters name, or null if neither is given. */

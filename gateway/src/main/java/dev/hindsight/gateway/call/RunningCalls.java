@@ -1,11 +1,15 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Rights;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The queries, updates and loads that one gateway is working on. */
 public final class RunningCalls {
@@ -21,6 +25,15 @@ public final class RunningCalls {
 
   public int size() {
     return calls.size();
+  }
+
+  /** The snapshots that the calls of at least this age read. */
+  List<Catalog> snapshotsReadFor(long seconds) {
+    long arrivedBy = System.nanoTime() - TimeUnit.SECONDS.toNanos(seconds);
+    return calls.stream()
+        .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
+        .flatMap(call -> Stream.ofNullable(call.queried()))
+        .toList();
   }
 
   /** By id, oldest first: all for an administrator, and otherwise those of the same token. */

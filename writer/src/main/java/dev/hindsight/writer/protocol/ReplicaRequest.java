@@ -85,6 +85,12 @@ public sealed interface ReplicaRequest {
     public static final long PATIENCE_MILLIS = 600_000;
   }
 
+  /**
+   * Says that running requests read these versions, so that a node's shards keep them for another
+   * minute. It has no reply. The shard's id is ignored.
+   */
+  record KeepVersions(List<Long> versions) implements ReplicaRequest {}
+
   /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
   record Probe() implements ReplicaRequest {}
 
@@ -171,6 +177,7 @@ public sealed interface ReplicaRequest {
       case Borrow(long leastVersion) -> out.number(7).number(leastVersion);
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
+      case KeepVersions(List<Long> versions) -> out.number(31).list(versions, Encoder::number);
       case Probe _ -> out.number(9);
       case ReadKept(long reading, long page, long version, long lastCommit) ->
           out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
@@ -202,6 +209,7 @@ public sealed interface ReplicaRequest {
       case 8 -> new ReadCheckpoint(in.fixed(), in.natural(), in.number());
       case 9 -> new Probe();
       case 30 -> new ReadKept(in.fixed(), in.number(), in.number(), in.number());
+      case 31 -> new KeepVersions(in.list(Decoder::number));
       case 10 ->
           new Survey(
               in.bool(),
