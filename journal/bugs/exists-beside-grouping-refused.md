@@ -1,9 +1,9 @@
-# An `EXISTS` in the `SELECT` of a grouping is refused for its own variables
+# An `EXISTS` in the `SELECT` of a grouping was refused for its own variables
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the clients.
-- **How it showed.** `SELECT ?s (EXISTS { ?s :q ?c } AS ?e) … GROUP BY ?s` gets a 400 for `?c`.
-- **Cause.** The parser's check of scopes takes the pattern's variables for ungrouped ones.
-- **Fix.** None tried yet.
-- **Test.** `RareFormsTest.anExistsBesideAGroupingMayHaveVariablesOfItsOwn`, expected to fail
+- **How it showed.** `SELECT ?s (EXISTS { ?s :q ?c } AS ?e) … GROUP BY ?s` got a 400 for `?c`.
+- **Cause.** Jena's check of scopes takes the pattern's variables for ungrouped ones.
+- **Fix.** `GroupedExists` shows that check only the variables that the grouped pattern binds too. One of those that is no key is still refused.
+- **Test.** The block of `values.txt` on an `EXISTS` beside a grouping

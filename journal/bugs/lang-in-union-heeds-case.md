@@ -10,4 +10,4 @@ Found by a tester of the fix of lang-variable-ignores-case. `FILTER(?l != "en-gb
 
 **Test.** The block of `values.txt` on variables that hold a tag.
 
-**Cost.** Queries with such a `BIND` get a new shape, and are learned again. A subquery passes on no witness: a variable that may get a tag from one is taken for a tag in every row, as in the release.
+**Cost.** Queries with such a `BIND` get a new shape, and are learned again. Subqueries were left to [lang-from-subquery-ignores-case](lang-from-subquery-ignores-case.md).

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The values of expressions, from a query's text to its answer. The cases are in values.txt. */
 class ValuesTest {
@@ -145,12 +144,4 @@ class ValuesTest {
             List.of("Z", "+14:00", "-05:30").get(random.nextInt(3)));
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aStringKeepsItsCaseBesideATagFromASubquery() {
-    assertEquals(
-        List.of(),
-        answer(
-            "SELECT ?r { { SELECT (LANG('a'@en) AS ?r) {} } UNION { BIND('DE' AS ?r) } FILTER(?r = 'de') }"));
-  }
 }

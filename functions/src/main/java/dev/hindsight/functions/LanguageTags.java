@@ -36,14 +36,14 @@ public final class LanguageTags {
             || (function.equals("str") && isTag(arguments.getFirst())));
   }
 
-  static boolean isTagInSomeRows(Expression expression) {
+  public static boolean isTagInSomeRows(Expression expression) {
     return expression instanceof Expression.Call(String function, List<Expression> arguments)
         && function.equals(MARK)
         && arguments.size() > 1;
   }
 
   /** The condition under which one of some expressions is a tag. */
-  static Expression whenTag(List<Expression> expressions) {
+  public static Expression whenTag(List<Expression> expressions) {
     return new Expression.Call(
         "||",
         expressions.stream()

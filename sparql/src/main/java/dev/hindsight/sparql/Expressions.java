@@ -75,12 +75,9 @@ final class Expressions {
     }
     inputs = List.of(input);
     Expression value = translate(expression);
-    Algebra.Extend bind = new Algebra.Extend(prepare(input), names.slot(variable), value);
-    lastExtend = bind;
-    if (LanguageTags.isTag(value)) {
-      names.tagSlots().add(bind.slot());
-      lastExtend = TagVariables.witnessed(bind, names.freshSlot());
-    }
+    int slot = names.slot(variable);
+    Algebra bind = new Algebra.Extend(prepare(input), slot, value);
+    lastExtend = names.tags().witnessed(bind, slot, marked(value));
     return lastExtend;
   }
 
@@ -131,12 +128,12 @@ final class Expressions {
     return translated;
   }
 
-  private Expression compared(Expression argument) {
-    return argument instanceof Operand.Variable variable
-            && names.tagSlots().contains(variable.slot())
-        ? TagVariables.compared(
-            variable, Stream.concat(inputs.stream(), names.substituting().stream()).toList())
-        : argument;
+  private Expression marked(Expression value) {
+    return value instanceof Operand.Variable(int slot)
+        ? names
+            .tags()
+            .marked(slot, Stream.concat(inputs.stream(), names.substituting().stream()).toList())
+        : value;
   }
 
   private Expression call(String function, List<Expr> written) {
@@ -144,7 +141,7 @@ final class Expressions {
     List<KnownCall.@Nullable Argument> constants = new ArrayList<>(written.size());
     for (Expr each : written) {
       Expression argument = translate(each);
-      arguments.add(LanguageTags.matterTo(function) ? compared(argument) : argument);
+      arguments.add(LanguageTags.matterTo(function) ? marked(argument) : argument);
       constants.add(constant(argument));
     }
     KnownCall known = new KnownCall(function, constants);

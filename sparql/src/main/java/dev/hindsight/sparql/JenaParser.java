@@ -102,6 +102,7 @@ final class JenaParser extends SPARQLParser11 {
             query.setQueryResultStar(false);
             query.getProject().clear();
           }
+          GroupedExists.hideOwnVariables(query);
           SyntaxVarScope.check(query);
         });
     return query;
@@ -162,7 +163,9 @@ final class JenaParser extends SPARQLParser11 {
   @Override
   protected Query endSubSelect(int line, int column) {
     setAllowAggregatesInExpressions(enclosing.pop().allowsAggregates);
-    return super.endSubSelect(line, column);
+    Query subquery = super.endSubSelect(line, column);
+    GroupedExists.hideOwnVariables(subquery);
+    return subquery;
   }
 
   @Override

@@ -1,4 +1,6 @@
 package dev.hindsight.sparql;
+import org.apache.jena.sparql.expr.ExprVar;
+import dev.hindsight.functions.LanguageTags;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
@@ -32,6 +34,50 @@ final class Modifiers {
   }
 
   static Algebra translate(Query query, List<Var> projected, Names names) {
+    return finished(
+        solutions(query, names), query, names.slots(projected), query.isDistinct(), names);
+  }
+
+  /** It also selects a witness for each variable that may hold a language tag. */
+  static Algebra subquery(Query query, List<Var> projected, Names outer) {
+    Names names = outer.inner(projected);
+    TagVariables tags = names.tags();
+    List<Integer> slots = names.slots(projected);
+    Algebra body = solutions(query, names);
+    // A witness that differs between equal rows must not keep them apart.
+    boolean merges = query.isDistinct() && slots.stream().anyMatch(it -> tags.isMixed(it, body));
+    boolean groups = merges && isOrderedOnlyBy(query, projected);
+    Algebra result = groups ? tags.grouped(body, slots, List.of()) : body;
+    List<Integer> selected = new ArrayList<>(slots);
+    for (int slot : slots) {
+      Expression value = tags.marked(slot, List.of(result));
+      if (LanguageTags.isTag(value)) {
+        result =
+            merges && !groups && LanguageTags.isTagInSomeRows(value)
+                ? tags.witnessedIf(result, slot, isTagInEqualRow(slot, query, projected, outer))
+                : tags.witnessed(result, slot, value);
+        selected.add(((Algebra.Extend) result).slot());
+      }
+    }
+    return finished(result, query, selected, query.isDistinct() && !groups, names);
+  }
+
+  private static boolean isOrderedOnlyBy(Query query, List<Var> variables) {
+    return !query.hasOrderBy()
+        || query.getOrderBy().stream()
+            .allMatch(key -> key.getExpression() instanceof ExprVar it && variables.contains(it.asVar()));
+  }
+
+  private static Expression isTagInEqualRow(
+      int slot, Query query, List<Var> projected, Names outer) {
+    Algebra again = solutions(query, outer.inner(projected));
+    Expression isTag = LanguageTags.whenTag(List.of(outer.tags().marked(slot, List.of(again))));
+    return new Expression.Exists(
+        new Algebra.Project(new Algebra.Filter(again, List.of(isTag)), outer.slots(projected)));
+  }
+
+  /** All that comes before ORDER BY. */
+  private static Algebra solutions(Query query, Names names) {
     Algebra result = query.hasGroupBy() ? grouped(query, names) : pattern(query, names);
     VarExprList selected = query.getProject();
     // As in Jena, HAVING may name one of SELECT's expressions, and then runs after them.
@@ -46,13 +92,18 @@ final class Modifiers {
     result = valuesLast ? result : withValues(result, query, names);
     result = extended(result, selected, names);
     result = havingLast ? having(result, query, names) : result;
-    result = valuesLast ? withValues(result, query, names) : result;
+    return valuesLast ? withValues(result, query, names) : result;
+  }
+
+  private static Algebra finished(
+      Algebra solutions, Query query, List<Integer> selected, boolean distinct, Names names) {
+    Algebra result = solutions;
     if (query.hasOrderBy() && !query.isAskType()) {
       SizeLimit.STEPS.check(query.getOrderBy().size());
       result = ordered(result, query.getOrderBy(), new Expressions(names, result));
     }
-    result = new Algebra.Project(result, names.slots(projected));
-    if (query.isDistinct()) {
+    result = new Algebra.Project(result, selected);
+    if (distinct) {
       result = new Algebra.Distinct(result);
     }
     long offset = query.hasOffset() ? query.getOffset() : 0;
@@ -138,7 +189,7 @@ final class Modifiers {
       }
     }
     List<Integer> slots = outer.slots(keys.getVars()).stream().distinct().toList();
-    return new Algebra.Group(arguments.prepare(input), slots, aggregates);
+    return outer.tags().grouped(arguments.prepare(input), slots, aggregates);
   }
 
   /** The variables of HAVING and ORDER BY. One that is no key stands for a sample of itself. */

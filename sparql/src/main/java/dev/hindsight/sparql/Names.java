@@ -29,11 +29,16 @@ final class Names {
     final Map<Term, Operand> shared = new HashMap<>();
     final List<KnownCall> calls = new ArrayList<>();
     final Map<Integer, Var> variables = new HashMap<>();
-    final Set<Integer> tagSlots = new HashSet<>();
+    final TagVariables tags = new TagVariables(this::freshSlot);
     final Deque<Algebra> substituting = new ArrayDeque<>();
     int slots;
     boolean remote;
     boolean takesAnyPredicate;
+
+    int freshSlot() {
+      SizeLimit.VARIABLES.check(slots + 1);
+      return slots++;
+    }
   }
 
   Names() {
@@ -92,8 +97,7 @@ final class Names {
   }
 
   int freshSlot() {
-    SizeLimit.VARIABLES.check(query.slots + 1);
-    return query.slots++;
+    return query.freshSlot();
   }
 
   Operand variable(Var variable) {
@@ -118,9 +122,8 @@ final class Names {
     return query.substituting;
   }
 
-  /** The slots that LANG binds anywhere. */
-  Set<Integer> tagSlots() {
-    return query.tagSlots;
+  TagVariables tags() {
+    return query.tags;
   }
 
   /** The calls that must be checked before the query runs. */

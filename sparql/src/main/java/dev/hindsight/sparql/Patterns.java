@@ -93,7 +93,7 @@ final class Patterns {
         // What lies inside is the endpoint's business, and may use its own aggregates.
         yield names.isRemote()
             ? new Algebra.Project(join(List.of()), names.slots(projected))
-            : Modifiers.translate(subquery.getQuery(), projected, names.inner(projected));
+            : Modifiers.subquery(subquery.getQuery(), projected, names);
       }
       case ElementService service -> service(service);
       default ->

@@ -1,60 +1,120 @@
 package dev.hindsight.sparql;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Term;
 import dev.hindsight.functions.LanguageTags;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells which variables hold a language tag, so that comparisons with them may ignore case. */
+/**
+ * Tells which variables hold a language tag, so that comparisons with them may ignore case.
+ *
+ * <p>Whatever gives a variable a tag also binds a <em>witness</em>: a hidden variable that is true
+ * in the rows where it has. Subqueries and groups pass on a witness of their own.
+ */
 final class TagVariables {
-  private TagVariables() {}
-
   /**
-   * A variable as the argument of a comparison on the solutions of some patterns: marked as a tag
-   * in the rows where LANG has bound it.
+   * What is known of a witness.
+   *
+   * @param always whether it is true wherever the pattern below it binds the variable
    */
-  static Expression compared(Operand.Variable variable, Collection<Algebra> patterns) {
-    List<Binder> all = patterns.stream().flatMap(each -> binders(variable, each, true)).toList();
-    List<Binder> ofTags = all.stream().filter(it -> it.witness != null).toList();
+  private record Witness(int variable, boolean always) {}
+
+  /** A pattern that binds a variable: to tags if there is a witness, and else to other values. */
+  private record Binder(@Nullable Expression witness) {}
+
+  private final Map<Integer, Witness> witnesses = new HashMap<>();
+  private final IntSupplier freshSlots;
+
+  TagVariables(IntSupplier freshSlots) {
+    this.freshSlots = freshSlots;
+  }
+
+  /** A variable in the solutions of some patterns, marked in the rows where it holds a tag. */
+  Expression marked(int slot, Collection<Algebra> patterns) {
+    Expression variable = new Operand.Variable(slot);
+    if (witnesses.values().stream().noneMatch(witness -> witness.variable == slot)) {
+      return variable;
+    }
+    List<Binder> all = patterns.stream().flatMap(each -> binders(slot, each)).toList();
+    List<Expression> ofTags = all.stream().flatMap(it -> Stream.ofNullable(it.witness)).toList();
     if (ofTags.isEmpty()) {
       return variable;
     }
-    List<Expression> arguments = new ArrayList<>(List.of(variable));
-    // A subquery gives no witness, so each value that may come from its LANG counts as a tag.
-    if (ofTags.size() < all.size() && ofTags.stream().allMatch(Binder::isInScope)) {
-      arguments.add(
-          new Expression.Call(
-              "||", ofTags.stream().<Expression>map(it -> requireNonNull(it.witness)).toList()));
-    }
-    return new Expression.Call(LanguageTags.MARK, arguments);
+    return ofTags.size() == all.size()
+        ? call(LanguageTags.MARK, variable)
+        : call(LanguageTags.MARK, variable, new Expression.Call("||", ofTags));
   }
 
-  private record Binder(Operand.@Nullable Variable witness, boolean isInScope) {}
+  /** Whether a pattern gives a variable tags in some rows, and other values in others. */
+  boolean isMixed(int slot, Algebra pattern) {
+    return LanguageTags.isTagInSomeRows(marked(slot, List.of(pattern)));
+  }
 
-  /**
-   * Follows a BIND of a tag with that of its witness: a variable that is true where it has bound.
-   */
-  static Algebra witnessed(Algebra.Extend bind, int witness) {
+  /** Adds a witness if the value that a pattern has given a variable may be a tag. */
+  Algebra witnessed(Algebra pattern, int slot, Expression value) {
+    if (!LanguageTags.isTag(value)) {
+      return pattern;
+    }
+    boolean always = !LanguageTags.isTagInSomeRows(value);
+    int witness = freshSlots.getAsInt();
+    witnesses.put(witness, new Witness(slot, always));
     return new Algebra.Extend(
-        bind, witness, new Expression.Call("bound", List.of(new Operand.Variable(bind.slot()))));
+        pattern,
+        witness,
+        always ? call("bound", new Operand.Variable(slot)) : LanguageTags.whenTag(List.of(value)));
   }
 
-  private static Stream<Binder> binders(
-      Operand.Variable variable, Algebra pattern, boolean inScope) {
-    int slot = variable.slot();
-    if (pattern instanceof Algebra.Extend(Algebra.Extend bind, int witness, _)
-        && bind.slot() == slot
-        && LanguageTags.isTag(bind.value())) {
-      return Stream.of(new Binder(new Operand.Variable(witness), inScope));
+  /** The same for a variable that holds a tag where a condition is true. */
+  Algebra witnessedIf(Algebra pattern, int slot, Expression condition) {
+    return witnessed(pattern, slot, call(LanguageTags.MARK, new Operand.Variable(slot), condition));
+  }
+
+  /** A grouping. A key is a tag if it is one in any row of its group. */
+  Algebra grouped(Algebra input, List<Integer> keys, List<Aggregate> aggregates) {
+    List<Aggregate> all = new ArrayList<>(aggregates);
+    Map<Integer, Expression> values = new LinkedHashMap<>();
+    for (int key : keys) {
+      Expression value = marked(key, List.of(input));
+      if (LanguageTags.isTagInSomeRows(value)) {
+        Expression isTag =
+            call(
+                "coalesce", LanguageTags.whenTag(List.of(value)), new Operand.Constant(Term.FALSE));
+        int any = freshSlots.getAsInt();
+        all.add(new Aggregate(any, Aggregate.Kind.MAX, false, false, List.of(isTag), " "));
+        value = call(LanguageTags.MARK, new Operand.Variable(key), new Operand.Variable(any));
+      }
+      values.put(key, value);
     }
+    Algebra result = new Algebra.Group(input, keys, all);
+    for (Map.Entry<Integer, Expression> key : values.entrySet()) {
+      result = witnessed(result, key.getKey(), key.getValue());
+    }
+    return result;
+  }
+
+  private static Expression call(String function, Expression... arguments) {
+    return new Expression.Call(function, List.of(arguments));
+  }
+
+  private Stream<Binder> binders(int slot, Algebra pattern) {
+    if (pattern instanceof Algebra.Extend it
+        && witnesses.get(it.slot()) instanceof Witness(int variable, boolean always)
+        && variable == slot) {
+      Binder ofTags = new Binder(new Operand.Variable(it.slot()));
+      return always ? Stream.of(ofTags) : Stream.of(ofTags, new Binder(null));
+    }
+    Operand.Variable variable = new Operand.Variable(slot);
     boolean binds =
         switch (pattern) {
           case Algebra.Triple _, Algebra.Closure _ -> FilterSeeds.alwaysBinds(pattern, variable);
@@ -69,9 +129,8 @@ final class TagVariables {
         };
     List<Algebra> operands =
         pattern instanceof Algebra.Minus it ? List.of(it.left()) : pattern.operands();
-    boolean hides = pattern instanceof Algebra.Project || pattern instanceof Algebra.Group;
     return Stream.concat(
-        binds ? Stream.of(new Binder(null, inScope)) : Stream.empty(),
-        operands.stream().flatMap(operand -> binders(variable, operand, inScope && !hides)));
+        binds ? Stream.of(new Binder(null)) : Stream.empty(),
+        operands.stream().flatMap(operand -> binders(slot, operand)));
   }
 }
