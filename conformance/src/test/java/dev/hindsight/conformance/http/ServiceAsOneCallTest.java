@@ -1,4 +1,9 @@
 package dev.hindsight.conformance.http;
+import org.apache.jena.graph.Graph;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.jena.graph.GraphMemFactory;
+import org.apache.jena.rdf.model.ModelFactory;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -95,6 +100,10 @@ class ServiceAsOneCallTest extends OnSmallCluster {
 
   private void hold(String turtle) {
     remote = RDFParser.fromString(PREFIXES + turtle, Lang.TURTLE).toModel();
+  }
+
+  private void moveTo(Graph graph) {
+    remote = ModelFactory.createModelForGraph(graph).add(remote);
   }
 
   private static String each(int count, String form) {
@@ -281,5 +290,45 @@ class ServiceAsOneCallTest extends OnSmallCluster {
       type = plain + "; charset=ISO-8859-1";
       assertEquals("502 SERVICE_FAILED", problem(query));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "7 | 007",
+        "-007 | -7",
+        "1.50 | 1.5",
+        "1e0 | 1.0e0",
+        "true | '1'^^xsd:boolean",
+        "7 | '7'^^xsd:int",
+        "'2020-01-01T00:00:00Z'^^xsd:dateTime | '2020-01-01T00:00:00.0Z'^^xsd:dateTime"
+      })
+  void anEndpointThatMatchesByValueJoinsOnlyTheTermsThatItHolds(String held, String other) {
+    hold(":a :dose %s . :b :dose 'x' . :c :name 'c' .".formatted(held));
+    moveTo(GraphMemFactory.createDefaultGraphSameValue());
+    String query = "SELECT ?n ?s { VALUES (?n ?o) { %s } SERVICE <E> { %s } }";
+    assertEquals(List.of(), rows(query.formatted("(1 " + other + ")", "?s :dose ?o")));
+    String both = "(1 %s) (2 %s) (3 'x')".formatted(other, held);
+    assertEquals(List.of("2,urn:a", "3,urn:b"), rows(query.formatted(both, "?s :dose ?o")));
+    assertEquals(
+        List.of("1,urn:c", "2,urn:a", "2,urn:c", "3,urn:b", "3,urn:c"),
+        rows(query.formatted(both, "{ ?s :dose ?o } UNION { ?s :name ?x }")));
+  }
+
+  @Test
+  void anEndpointThatMatchesTermsIsAlwaysAskedToLookUpItsKeys() {
+    hold(each(500, ":s# :dose # ."));
+    moveTo(GraphMemFactory.createDefaultGraphSameTerm());
+    List<String> asked = new CopyOnWriteArrayList<>();
+    answers =
+        text -> {
+          asked.add(text);
+          return evaluate(text);
+        };
+    String query = "SELECT ?s { VALUES ?o { %s } SERVICE <E> { ?s :dose ?o } }";
+    assertEquals(450, rows(query.formatted(each(450, "#"))).size());
+    assertTrue(asked.stream().allMatch(text -> text.contains("VALUES ( ?o") && !text.contains("FILTER")), asked::toString);
   }
 }

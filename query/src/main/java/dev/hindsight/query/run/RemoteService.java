@@ -1,4 +1,10 @@
 package dev.hindsight.query.run;
+import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -23,6 +29,9 @@ import java.util.stream.Stream;
  *
  * <p>Public endpoints stop at some number of rows, and many do not say so. After each answer, the
  * endpoint is asked how many solutions there are.
+ *
+ * <p>Some match a key by its value, and give it back as it was sent: 007 for their 7. An endpoint
+ * that also finds a key in an odd spelling gets no more such keys, but a filter on their text.
  */
 final class RemoteService {
   /** Stands in a key for a blank node, which likewise equals no term of the endpoint's. */
@@ -39,6 +48,9 @@ final class RemoteService {
   /** A body has spaces between its tokens, and one form of string. */
   private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
 
+  /** An inner group, an assignment, or a label that may not be written twice. */
+  private static final Pattern NOT_PLAIN = Pattern.compile("(?i) (\\{|BIND |_:)");
+
   private static final Pattern RANDOM = Pattern.compile("(?i) RAND ");
   private static final Pattern CHOOSES =
       Pattern.compile("(?i) (RAND|UUID|STRUUID|NOW \\(\\) AS|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) ");
@@ -47,12 +59,30 @@ final class RemoteService {
   enum End {
     WHOLE,
     CUT_SHORT,
+    /** Its keys may not be the endpoint's terms. Asking again gives those. */
+    ECHOED,
     UNWANTED
   }
 
   /** Values for some of the body's variables. With no variables, it asks for the whole answer. */
   record Keys(List<String> variables, List<List<Term>> rows) {
     static final Keys NONE = new Keys(List.of(), List.of());
+
+    private List<Integer> columns(Predicate<String> wanted) {
+      return IntStream.range(0, variables.size())
+          .filter(at -> wanted.test(variables.get(at)))
+          .boxed()
+          .toList();
+    }
+
+    private Keys without(Set<String> dropped) {
+      List<Integer> kept = columns(name -> !dropped.contains(name));
+      return kept.size() == variables.size()
+          ? this
+          : new Keys(
+              kept.stream().map(variables::get).toList(),
+              rows.stream().map(row -> kept.stream().map(row::get).toList()).distinct().toList());
+    }
 
     /** Whether an endpoint might take one for another term, as 007 for 7. */
     private boolean mayBeRespelled() {
@@ -77,11 +107,19 @@ final class RemoteService {
     }
   }
 
+  /** A variable, and a datatype of its keys. */
+  private record Trial(String variable, @Nullable String datatype) {}
+
   private final QueryRun run;
   private final String address;
   private final List<String> names;
   private final String prologue;
   private final String body;
+
+  /** The variables whose keys the endpoint may have given back in place of its own terms. */
+  private final Set<String> echoed = new HashSet<>();
+
+  private final Set<Trial> tried = new HashSet<>();
 
   RemoteService(QueryRun run, String address, String query, List<String> names) {
     this.run = run;
@@ -101,20 +139,83 @@ final class RemoteService {
   }
 
   /** Passes on the solutions for some keys, with a column for each of the body's variables. */
-  End read(Keys keys, long limit, Deadline deadline, Sink sink) {
-    String pattern = pattern(keys);
+  End read(Keys asked, long limit, Deadline deadline, Sink sink) {
+    Keys keys = asked.without(echoed);
+    String pattern =
+        keys.equals(asked) ? pattern(keys) : "{ " + lookUp(asked) + pattern(keys) + filters(asked) + " }";
+    Map<Trial, Map<String, Term>> samples = new HashMap<>();
     long rows =
         ask(
             SELECT + pattern + (limit == Long.MAX_VALUE ? "" : " LIMIT " + limit),
             deadline,
             page -> {
               List<Map<String, Term>> own = page.stream().filter(keys::owns).toList();
+              own.forEach(solution -> sample(keys, solution, samples));
               return own.isEmpty() || sink.accept(batchOf(own));
             });
     if (rows < 0) {
       return End.UNWANTED;
     }
+    int known = echoed.size();
+    samples.forEach((trial, solution) -> tryRespelled(trial, keys, solution, deadline));
+    if (echoed.size() > known) {
+      return End.ECHOED;
+    }
     return rows > 0 && rows < limit && isCut(pattern, rows, deadline) ? End.CUT_SHORT : End.WHOLE;
+  }
+
+  /** Keeps a solution for each kind of key that has other spellings, and has not been tried. */
+  private void sample(Keys keys, Map<String, Term> solution, Map<Trial, Map<String, Term>> samples) {
+    for (String variable : keys.variables) {
+      Term term = solution.get(variable);
+      if (term != null && term.kind().isLiteral()) {
+        Trial trial = new Trial(variable, term.datatype());
+        if (!tried.contains(trial) && !samples.containsKey(trial) && Respellings.of(term) != null) {
+          samples.put(trial, solution);
+        }
+      }
+    }
+  }
+
+  private void tryRespelled(Trial trial, Keys keys, Map<String, Term> solution, Deadline deadline) {
+    Term odd = requireNonNull(Respellings.of(requireNonNull(solution.get(trial.variable))));
+    List<Term> key =
+        keys.variables.stream()
+            .map(name -> name.equals(trial.variable) ? odd : solution.getOrDefault(name, STRANGER))
+            .toList();
+    String query = SELECT + pattern(new Keys(keys.variables, List.of(key))) + " LIMIT 1";
+    if (ask(query, deadline, page -> !odd.equals(page.getFirst().get(trial.variable))) < 0) {
+      echoed.add(trial.variable);
+    }
+    tried.add(trial);
+  }
+
+  /**
+   * Spares the endpoint a scan: it finds the other variables by the keys, and its own terms by
+   * those. That repeats no solution where each binds every variable.
+   */
+  private String lookUp(Keys keys) {
+    String others =
+        names.stream().filter(name -> !echoed.contains(name)).map(name -> " ?" + name).collect(joining());
+    return others.isEmpty() || hasWord(NOT_PLAIN) || chooses() || !echoed.containsAll(keys.variables)
+        ? ""
+        : "{ SELECT DISTINCT" + others + " WHERE " + pattern(keys) + " } ";
+  }
+
+  /** They pass a solution that leaves the variable unbound. */
+  private String filters(Keys keys) {
+    StringBuilder text = new StringBuilder();
+    for (int at : keys.columns(echoed::contains)) {
+      text.append(
+          " FILTER(COALESCE(STR(?%s) IN (%s), true))"
+              .formatted(
+                  keys.variables.get(at),
+                  keys.rows.stream()
+                      .map(row -> Term.string(row.get(at).text()).toString())
+                      .distinct()
+                      .collect(joining(", "))));
+    }
+    return text.toString();
   }
 
   private String pattern(Keys keys) {

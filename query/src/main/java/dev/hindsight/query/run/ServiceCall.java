@@ -276,6 +276,9 @@ final class ServiceCall {
         run.release(JoinTable.bytes(slots.length, table.size()));
       }
     }
+    if (end == RemoteService.End.ECHOED) {
+      return fetch(some, limit, deadline);
+    }
     return end == RemoteService.End.WHOLE ? new Answer(table, chooses || hasBlank(table)) : null;
   }
 
