@@ -8,12 +8,10 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sort moves to disk when its keys do not fit, wherever its rows come from. */
 class LongSortKeysTest {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aCopyAnswersASortOnLongComputedKeys() throws IOException {
     try (TestCluster cluster =
         TestCluster.up(

@@ -61,6 +61,13 @@ final class OrderOperator implements Operator {
 
   private record Sorted(Batch rows, int[] order) {}
 
+  /** Ends a sort in memory while there is still room to move its rows to disk. */
+  private static final class KeysTooLong extends RuntimeException {
+    KeysTooLong() {
+      super(null, null, false, false);
+    }
+  }
+
   private final class Rows implements Sink, IdHolder, AutoCloseable {
     private final Run run;
     private final Batch none;
@@ -117,6 +124,9 @@ final class OrderOperator implements Operator {
       try {
         Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
         return new Sorted(all, sort(run, all));
+      } catch (KeysTooLong _) {
+        giveUpIds();
+        return null;
       } catch (HindsightException failure) {
         boolean lacksMemory =
             failure.code() == ErrorCode.MEMORY_LIMIT || failure.code() == ErrorCode.OVERLOADED;
@@ -197,8 +207,14 @@ final class OrderOperator implements Operator {
             run.willRead(batch, firstKeySlots, row);
           }
           run.spend(EFFORT_TO_RANK);
-          return sign * against.applyAsInt(key.value(run, batch.columns(), row)) <= 0;
+          return hasNoRoomForKeys(run)
+              || sign * against.applyAsInt(key.value(run, batch.columns(), row)) <= 0;
         });
+  }
+
+  /** A copy's terms take none of the run's memory, so only the keys tell how long they are. */
+  private boolean hasNoRoomForKeys(Run run) {
+    return spills && computedKeys > 0 && run.bytesHeld() > run.spillBytes();
   }
 
   /** Sorts by each key in turn, looking at later keys only for ties among the rows needed. */
@@ -218,6 +234,9 @@ final class OrderOperator implements Operator {
     int[] values = new int[count];
     for (int i = 0; i < count; i++) {
       values[i] = evaluators.get(key).value(run, all.columns(), order[from + i]);
+      if (hasNoRoomForKeys(run)) {
+        throw new KeysTooLong();
+      }
       run.spend(1);
     }
     long sign = keys.get(key).descending() ? -1 : 1;
