@@ -14,6 +14,21 @@ public enum Served {
   MIXED,
   STORES;
 
+  /** Where an answer came from that has one part from here, and another from there. */
+  public Served and(Served other) {
+    if (this == other || other == CACHE) {
+      return this;
+    }
+    if (this == CACHE) {
+      return other;
+    }
+    return isOfCopy() && other.isOfCopy() ? FORWARDED : MIXED;
+  }
+
+  private boolean isOfCopy() {
+    return this == COPY || this == FORWARDED;
+  }
+
   public String label() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -1,4 +1,5 @@
 package dev.hindsight.gateway.call;
+import dev.hindsight.query.Served;
 
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +38,9 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   /** Takes solutions as terms, null where unbound. */
   public interface Rows {
     void accept(@Nullable Term[] row);
+
+    /** Hears where the solutions come from, before any does. */
+    default void served(Served by) {}
   }
 
   /** Hands over each solution once. */
@@ -177,6 +181,11 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
         }
         rows.accept(row);
       }
+    }
+
+    @Override
+    public void served(Served by) {
+      rows.served(by);
     }
 
     @Override

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** DESCRIBE: each resource's triples, and those of the blank nodes that they lead to. */
-final class Descriptions implements ResultSink, AutoCloseable {
+final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
   private static final int MAX_RESOURCES = 1_000_000;
   private static final int RESOURCES_AT_ONCE = 2048;
 
@@ -37,6 +37,9 @@ final class Descriptions implements ResultSink, AutoCloseable {
 
   /** Numbered in the order that they are described. */
   private TermTable resources = new TermTable();
+
+  /** Of the pattern's solutions and of the triples so far. */
+  private @Nullable Served sources;
 
   private Descriptions(Call call, @Nullable GraphAnswer answer) {
     this.answer = answer;
@@ -71,25 +74,24 @@ final class Descriptions implements ResultSink, AutoCloseable {
 
   private void run(Call call, ParsedQuery parsed, Query query) {
     call.backend().runner().run(query, this);
+    if (parsed.variables().isEmpty()) {
+      // Nothing of the answer came from the pattern.
+      sources = null;
+    }
     parsed.described().forEach(resource -> want(slice.set(resource)));
-    describe(new Lookups(call, null), query.dataset());
+    Lookups lookups = new Lookups(call, null);
+    inTurns(subjects -> lookups.triplesOf(subjects, query.dataset(), this));
   }
 
-  private void describe(Lookups lookups, Dataset dataset) {
-    inTurns(
-        subjects ->
-            lookups.triplesOf(
-                subjects,
-                dataset,
-                triple -> {
-                  Term object = requireNonNull(triple[2]);
-                  if (answer != null) {
-                    answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
-                  }
-                  if (object.kind() == TermKind.BLANK) {
-                    want(slice.set(object));
-                  }
-                }));
+  @Override
+  public void accept(@Nullable Term[] triple) {
+    Term object = requireNonNull(triple[2]);
+    if (answer != null) {
+      answer.add(requireNonNull(triple[0]), requireNonNull(triple[1]), object);
+    }
+    if (object.kind() == TermKind.BLANK) {
+      want(slice.set(object));
+    }
   }
 
   private void want(Slice resource) {
@@ -116,8 +118,9 @@ final class Descriptions implements ResultSink, AutoCloseable {
 
   @Override
   public void served(Served by) {
+    sources = sources == null ? by : sources.and(by);
     if (answer != null) {
-      answer.served(by);
+      answer.served(sources);
     }
   }
 
@@ -136,6 +139,7 @@ final class Descriptions implements ResultSink, AutoCloseable {
   @Override
   public boolean reset() {
     close();
+    sources = null;
     return true;
   }
 
