@@ -61,6 +61,7 @@ class BackupTest {
       Path file = Files.writeString(folder.resolve("g.nt"), "<urn:s> <urn:r> <urn:o> .\n");
       succeeds("load", url, "--store=b", "--graph=urn:g", file);
       String odd = "_:g <urn:name> \"\\u0000\\uFEFF\\U0001F48A\\r\\\\\"^^<urn:type> _:g .\n";
+      odd += "<urn:s> <urn:r> <urn:o> _:%s .\n".formatted("g".repeat(2 << 20));
       succeeds("load", url, "--store=b", Files.writeString(folder.resolve("odd.nq"), odd));
       succeeds(
           "load",
@@ -84,10 +85,10 @@ class BackupTest {
       String url = "--url=" + fresh.gateway();
       assertDamageIsRefused(backup, url);
       succeeds("restore", url, backup);
-      assertEquals(9, saved.size());
+      assertEquals(10, saved.size());
       assertEquals(saved, quads(url));
       assertEquals("true\n", succeeds("query", url, "ASK { ?x <urn:p> 007; <urn:q> 1 }"));
-      assertEquals(3, homes.getLast().size());
+      assertEquals(4, homes.getLast().size());
       assertEquals(homes, homes(url));
 
       succeeds("update", url, "DROP ALL");

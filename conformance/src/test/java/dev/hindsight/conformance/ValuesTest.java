@@ -143,5 +143,4 @@ class ValuesTest {
             random.nextInt(24),
             List.of("Z", "+14:00", "-05:30").get(random.nextInt(3)));
   }
-
 }

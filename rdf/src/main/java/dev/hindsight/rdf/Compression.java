@@ -17,12 +17,8 @@ public final class Compression {
 
   private Compression() {}
 
-  /**
-   * Undoes gzip, bzip2, xz or zstd, if the first bytes are theirs. Otherwise it returns its input.
-   *
-   * @param members hears of each member of gzip, which some servers write block by block
-   */
-  static InputStream undone(InputStream buffered, Runnable members) throws IOException {
+  /** Undoes gzip, bzip2, xz or zstd if the first bytes are theirs, or else returns its input. */
+  static InputStream undone(InputStream buffered) throws IOException {
     byte[] start = RdfReader.peek(buffered, SIGNATURE_BYTES);
     if (XZUtils.matches(start, start.length)) {
       return XZCompressorInputStream.builder()
@@ -35,7 +31,7 @@ public final class Compression {
       return new ZstdFrames(buffered);
     }
     if (GzipCompressorInputStream.matches(start, start.length)) {
-      return gzip(buffered).setOnMemberEnd(_ -> members.run()).get();
+      return gunzip(buffered);
     }
     return BZip2CompressorInputStream.matches(start, start.length)
         ? new BZip2CompressorInputStream(buffered, true)
@@ -44,12 +40,9 @@ public final class Compression {
 
   /** The JDK's stream takes a later member's cut or damaged header for the end. */
   public static InputStream gunzip(InputStream packed) throws IOException {
-    return gzip(packed).get();
-  }
-
-  private static GzipCompressorInputStream.Builder gzip(InputStream packed) {
     return GzipCompressorInputStream.builder()
         .setInputStream(packed)
-        .setDecompressConcatenated(true);
+        .setDecompressConcatenated(true)
+        .get();
   }
 }

@@ -2,14 +2,11 @@ package dev.hindsight.rdf;
 
 import com.apicatalog.jsonld.lang.Keywords;
 import jakarta.json.JsonArray;
-import jakarta.json.JsonArrayBuilder;
 import jakarta.json.JsonObject;
-import jakarta.json.JsonObjectBuilder;
 import jakarta.json.JsonString;
 import jakarta.json.JsonValue;
 import jakarta.json.spi.JsonProvider;
 import java.util.HexFormat;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +26,24 @@ final class IriMasks {
   private IriMasks() {}
 
   static JsonValue mask(JsonValue json) {
-    return map(json, IriMasks::mask, IriMasks::maskValue);
+    return JsonLdContexts.withTerms(
+        map(json, IriMasks::mask, IriMasks::maskValue),
+        (_, definition) -> unmaskMapping(definition));
+  }
+
+  /** A term that is mapped to what looks like a future keyword is to be ignored. */
+  private static JsonValue unmaskMapping(JsonValue definition) {
+    return switch (definition) {
+      case JsonString iri when Keywords.matchForm(unmask(iri.getString())) -> unmask(iri);
+      case JsonObject expanded ->
+          JsonTrees.withMembers(
+              expanded,
+              (key, value) ->
+                  key.equals(Keywords.ID) || key.equals(Keywords.REVERSE)
+                      ? unmaskMapping(value)
+                      : value);
+      default -> definition;
+    };
   }
 
   static JsonValue unmask(JsonValue json) {
@@ -78,35 +92,16 @@ final class IriMasks {
                         Character.toString(HexFormat.fromHexDigits(mask.group(1)))));
   }
 
-  /** What does not change is shared, since a document may take much of the heap. */
-  @SuppressWarnings("ReferenceEquality")
   private static JsonValue map(
       JsonValue json, UnaryOperator<String> ofKey, UnaryOperator<String> ofValue) {
-    boolean changed = false;
     return switch (json) {
       case JsonString string -> {
         String mapped = ofValue.apply(string.getString());
         yield mapped.equals(string.getString()) ? json : JSON.createValue(mapped);
       }
-      case JsonArray array -> {
-        JsonArrayBuilder copy = JSON.createArrayBuilder();
-        for (JsonValue item : array) {
-          JsonValue mapped = map(item, ofKey, ofValue);
-          changed |= mapped != item;
-          copy.add(mapped);
-        }
-        yield changed ? copy.build() : json;
-      }
-      case JsonObject object -> {
-        JsonObjectBuilder copy = JSON.createObjectBuilder();
-        for (Map.Entry<String, JsonValue> member : object.entrySet()) {
-          String key = ofKey.apply(member.getKey());
-          JsonValue mapped = map(member.getValue(), ofKey, ofValue);
-          changed |= mapped != member.getValue() || !key.equals(member.getKey());
-          copy.add(key, mapped);
-        }
-        yield changed ? copy.build() : json;
-      }
+      case JsonArray array -> JsonTrees.withItems(array, item -> map(item, ofKey, ofValue));
+      case JsonObject object ->
+          JsonTrees.withMembers(object, ofKey, (_, value) -> map(value, ofKey, ofValue));
       default -> json;
     };
   }

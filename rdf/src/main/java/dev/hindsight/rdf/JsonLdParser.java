@@ -24,6 +24,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -39,7 +40,9 @@ final class JsonLdParser implements RdfQuadConsumer {
   private final Document document;
   private final Statements statements;
   private final Consumer<String> undefinedKeys;
+  private final Function<URI, InputStream> contexts;
   private final JsonLdOptions options;
+  private final TypeMaps typeMaps = new TypeMaps();
   private final String blankPrefix = BlankLabels.freshPrefix();
 
   /** Begins the name of a blank node that the document has given a label. */
@@ -58,22 +61,38 @@ final class JsonLdParser implements RdfQuadConsumer {
     this.undefinedKeys = undefinedKeys;
     this.document = document;
     this.statements = statements;
-    options =
+    this.contexts = contexts;
+    options = options(Set.of());
+  }
+
+  /** {@code confined} are the terms whose contexts must not propagate. */
+  private JsonLdOptions options(Set<String> confined) {
+    JsonLdOptions made =
         new JsonLdOptions(
             (address, _) -> {
-              try (InputStream context =
-                  contexts.apply(URI.create(IriMasks.unmask(address.toString())))) {
-                JsonDocument json = masked(context);
-                json.setDocumentUrl(address);
-                return json;
-              } catch (IOException unreadable) {
-                throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
-              }
+              JsonDocument json =
+                  JsonDocument.of((JsonStructure) TypeMaps.confined(fetch(address), confined));
+              json.setDocumentUrl(address);
+              return json;
             });
     // Otherwise a statement with a bad IRI would be dropped.
-    options.setUriValidation(UriValidationPolicy.None);
+    made.setUriValidation(UriValidationPolicy.None);
     if (document.base() != null) {
-      options.setBase(URI.create(IriMasks.mask(document.base())));
+      made.setBase(URI.create(IriMasks.mask(document.base())));
+    }
+    return made;
+  }
+
+  private JsonValue fetch(URI address) throws JsonLdError {
+    if (address.equals(TypeMaps.STOP_ADDRESS)) {
+      return TypeMaps.STOP;
+    }
+    try (InputStream text = contexts.apply(URI.create(IriMasks.unmask(address.toString())))) {
+      JsonValue context = IriMasks.mask(JsonDocument.of(text).getJsonContent().orElseThrow());
+      typeMaps.learn(context);
+      return context;
+    } catch (IOException unreadable) {
+      throw new JsonLdError(JsonLdErrorCode.LOADING_DOCUMENT_FAILED, unreadable);
     }
   }
 
@@ -106,22 +125,28 @@ final class JsonLdParser implements RdfQuadConsumer {
   }
 
   private JsonArray expand(JsonStructure piece) throws JsonLdError {
-    JsonDocument json = JsonDocument.of((JsonStructure) IriMasks.mask(piece));
-    return UndefinedKeys.expand(
-        JsonLd.expand(json).options(options),
-        key -> {
-          if (!hasKeywords && key.equals("value")) {
-            throw bad(
-                0, "it has no @context and a key \"value\", as in RDF/JSON, which is not read");
-          }
-          hasUndefinedKeys = true;
-          undefinedKeys.accept(IriMasks.unmask(key));
-        });
+    JsonValue masked = IriMasks.mask(piece);
+    typeMaps.learn(masked);
+    Set<String> dropped = new LinkedHashSet<>();
+    JsonArray expanded = expand(masked, options, dropped);
+    // Only now are the remote contexts known.
+    Set<String> types = typeMaps.typesIn(masked);
+    if (!types.isEmpty()) {
+      dropped.clear();
+      expanded = expand(TypeMaps.confined(masked, types), options(types), dropped);
+    }
+    if (!hasKeywords && dropped.contains("value")) {
+      throw bad(0, "it has no @context and a key \"value\", as in RDF/JSON, which is not read");
+    }
+    hasUndefinedKeys |= !dropped.isEmpty();
+    dropped.forEach(key -> undefinedKeys.accept(IriMasks.unmask(key)));
+    return expanded;
   }
 
-  private static JsonDocument masked(InputStream text) throws JsonLdError {
-    JsonValue json = JsonDocument.of(text).getJsonContent().orElseThrow();
-    return JsonDocument.of((JsonStructure) IriMasks.mask(json));
+  private static JsonArray expand(JsonValue json, JsonLdOptions options, Set<String> dropped)
+      throws JsonLdError {
+    return UndefinedKeys.expand(
+        JsonLd.expand(JsonDocument.of((JsonStructure) json)).options(options), dropped::add);
   }
 
   /** The library reads only the first value, and of two members with one name, only the last. */

@@ -14,7 +14,6 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -28,7 +27,8 @@ import org.apache.commons.io.input.CloseShieldInputStream;
  * @param threads runs the extra readers of a long line-based document; they block
  * @param contexts opens a JSON-LD context that a document refers to, or refuses to
  */
-public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
+public record RdfReader(
+    Executor threads, Function<URI, InputStream> contexts, OmissionSink omissions) {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int SIGNATURE_BYTES = 6;
 
@@ -76,8 +76,7 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
   private void readFile(InputStream buffered, Document given, List<? extends QuadSink> sinks)
       throws IOException {
     InputStream packed = CloseShieldInputStream.wrap(buffered);
-    AtomicInteger members = new AtomicInteger();
-    try (InputStream unpacked = Compression.undone(packed, members::incrementAndGet)) {
+    try (InputStream unpacked = Compression.undone(packed)) {
       DeclaredCharset declared = new DeclaredCharset(unpacked, given.delivery().charset());
       InputStream plain = new BufferedInputStream(declared, BUFFER_BYTES);
       Document document =
@@ -85,9 +84,8 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
               ? given.as(given.name(), Syntax.TURTLE)
               : given;
       String problem = declared.problem(readText(plain, document, sinks));
-      boolean hasEnd = !unpacked.equals(packed) && members.get() <= 1;
+      // Compression marks no end either, since any member may be the last.
       if (!document.delivery().framed()
-          && !hasEnd
           && document.syntax() != Syntax.RDF_XML
           && document.syntax() != Syntax.JSON_LD) {
         throw document.failure(
@@ -112,7 +110,7 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
     }
     EncodedText encoded =
         document.syntax() == Syntax.RDF_XML ? EncodedText.xml(text) : EncodedText.utf8(text);
-    new WholeReader(document, sinks.getFirst(), contexts).read(encoded);
+    new WholeReader(document, sinks.getFirst(), contexts, omissions).read(encoded);
     return encoded.encoding();
   }
 
@@ -138,7 +136,7 @@ public record RdfReader(Executor threads, Function<URI, InputStream> contexts) {
         String name = document.name() + "/" + entry.getName();
         Syntax syntax = Syntax.ofFile(entry.getName());
         if (syntax == null) {
-          sinks.getFirst().ignored(name);
+          omissions.file(name);
         } else if (isArchive(start)) {
           throw document.failure(
               ErrorCode.BAD_DATA, 0, 0, entry.getName() + " is itself an archive; unpack it first");

@@ -30,6 +30,7 @@ final class WholeReader {
   private final Document document;
   private final QuadSink sink;
   private final Function<URI, InputStream> contexts;
+  private final OmissionSink omissions;
   private final Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private long statementLine;
@@ -38,7 +39,12 @@ final class WholeReader {
   /** The first cause that is ours, since libraries wrap and reword what they catch. */
   private @Nullable HindsightException failure;
 
-  WholeReader(Document document, QuadSink sink, Function<URI, InputStream> contexts) {
+  WholeReader(
+      Document document,
+      QuadSink sink,
+      Function<URI, InputStream> contexts,
+      OmissionSink omissions) {
+    this.omissions = omissions;
     this.document = document;
     this.sink = sink;
     this.contexts = contexts;
@@ -49,7 +55,7 @@ final class WholeReader {
     try (memory) {
       switch (document.syntax()) {
         case JSON_LD ->
-            new JsonLdParser(document, contexts, this::emit, sink::ignoredKey)
+            new JsonLdParser(document, contexts, this::emit, omissions::key)
                 .parse(text.readAllBytes());
         case RDF_XML ->
             new RdfXmlParser(document, this::emit).parse(new EncodedText(text, input.encoding()));

@@ -10,10 +10,11 @@ import dev.hindsight.core.HindsightException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
-import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest {
   private static final String TRIPLE = "<urn:a> <urn:p> \"é\" .\n";
@@ -40,22 +41,24 @@ class DeliveryTest {
     }
   }
 
-  @Test
-  void withoutALengthACompressedFileHasAnEndUnlessMoreMembersMayFollow() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz"})
+  void withoutALengthACompressedFileMayHaveLostItsLaterMembers(String format) throws IOException {
     Delivery unframed = Delivery.of(false, "", "", null);
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(packed)) {
-      out.write(TRIPLE.getBytes(UTF_8));
-    }
-    byte[] member = packed.toByteArray();
-    assertEquals("é", read(member, Syntax.TURTLE, unframed));
-    assertEquals(
-        ErrorCode.BAD_DATA,
-        refusal(() -> read(Arrays.copyOf(member, member.length - 1), Syntax.TURTLE, unframed)));
-    packed.write(member);
+    assertEquals("é", read(packed(format, TRIPLE), Syntax.TURTLE, Delivery.PLAIN));
+    assertEquals("é", read(packed(format, XML), Syntax.RDF_XML, unframed));
     assertEquals(
         ErrorCode.SERVICE_FAILED,
-        refusal(() -> read(packed.toByteArray(), Syntax.N_TRIPLES, unframed)));
+        refusal(() -> read(packed(format, TRIPLE), Syntax.TURTLE, unframed)));
+  }
+
+  private static byte[] packed(String format, String text) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out =
+        new CompressorStreamFactory().createCompressorOutputStream(format, packed)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return packed.toByteArray();
   }
 
   @Test

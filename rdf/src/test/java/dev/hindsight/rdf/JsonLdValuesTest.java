@@ -1,7 +1,6 @@
 package dev.hindsight.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.commons.io.IOUtils.toInputStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -95,13 +93,11 @@ class JsonLdValuesTest {
             "{\"@context\": \"2\"}",
             "http://c/a/2",
             "{\"@context\": {\"p\": \"urn:p\"}}");
-    Reading reading = new Reading(new ArrayList<>(), new ArrayList<>());
-    new RdfReader(
-            Runnable::run, at -> toInputStream(contexts.getOrDefault(at.toString(), ""), UTF_8))
-        .read(
-            toInputStream("{\"@context\": \"http://c/a/1\", \"p\": 1}", UTF_8),
+    Reading reading =
+        Reading.of(
+            "{\"@context\": \"http://c/a/1\", \"p\": 1}".getBytes(UTF_8),
             new Document("drugs", Syntax.JSON_LD, Reading.BASE, null),
-            List.of(reading));
+            at -> contexts.getOrDefault(at.toString(), ""));
     assertEquals(Term.integer(1), reading.object());
   }
 

@@ -59,7 +59,8 @@ class RdfReaderTest {
             task -> Thread.ofPlatform().start(task),
             address -> {
               throw new HindsightException(ErrorCode.ADDRESS_NOT_ALLOWED, address.toString());
-            })
+            },
+            new Reading(List.of(), new ArrayList<>()))
         .read(new ByteArrayInputStream(file), document, List.of(sink, sink, sink));
     return quads;
   }

@@ -1,6 +1,4 @@
 package dev.hindsight.sparql;
-import org.apache.jena.sparql.expr.ExprVar;
-import dev.hindsight.functions.LanguageTags;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
@@ -8,6 +6,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.functions.LanguageTags;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.apache.jena.sparql.core.VarExprList;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprAggregator;
 import org.apache.jena.sparql.expr.ExprList;
+import org.apache.jena.sparql.expr.ExprVar;
 import org.apache.jena.sparql.expr.aggregate.AggCustom;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcat;
 import org.apache.jena.sparql.expr.aggregate.AggGroupConcatDistinct;
@@ -65,7 +65,8 @@ final class Modifiers {
   private static boolean isOrderedOnlyBy(Query query, List<Var> variables) {
     return !query.hasOrderBy()
         || query.getOrderBy().stream()
-            .allMatch(key -> key.getExpression() instanceof ExprVar it && variables.contains(it.asVar()));
+            .allMatch(
+                key -> key.getExpression() instanceof ExprVar it && variables.contains(it.asVar()));
   }
 
   private static Expression isTagInEqualRow(

@@ -149,9 +149,9 @@ final class RestoredHomes {
       if (graph.startsWith("_:")) {
         client.json(
             client
-                .request(
-                    "/load", "store", store, "graph", graph, "format", "nt", "keep-labels", true)
-                .POST(HttpRequest.BodyPublishers.noBody()));
+                .request("/claim", "store", store)
+                .header("Content-Type", "text/plain")
+                .POST(HttpRequest.BodyPublishers.ofString(graph)));
       } else {
         update.append("CREATE SILENT GRAPH <").append(graph).append(">;\n");
       }

@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.gateway.http.Exchange;
@@ -189,5 +190,18 @@ class GraphStoreTest extends OnSmallCluster {
             .toGraph()
             .isIsomorphicWith(RDFParser.fromString(reply.body(), Lang.TURTLE).toGraph()),
         reply.body());
+  }
+
+  @Test
+  void aPostOfQuadsMakesNoGraphOfItsOwnHoweverTheirSyntaxIsStated() {
+    String quads = "<urn:x> <urn:p> <urn:y> <urn:g> .\n<urn:x> <urn:p> <urn:z> .\n";
+    for (String stated : List.of("format=nq", "name=all.nq")) {
+      Client.Reply reply = client.send("POST", "/data?" + stated, "text/plain", quads);
+      assertEquals(200, reply.status());
+      assertNull(reply.header("Location"));
+      assertEquals(List.of("x,p,y,g", "x,p,z,store:a"), client.quads());
+    }
+    assertEquals(
+        201, client.send("POST", "/data?format=nt", "application/n-quads", numbered(1)).status());
   }
 }

@@ -1,9 +1,4 @@
 package dev.hindsight.conformance.http;
-import org.apache.jena.graph.Graph;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.jena.graph.GraphMemFactory;
-import org.apache.jena.rdf.model.ModelFactory;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,16 +12,20 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.GraphMemFactory;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryExecution;
 import org.apache.jena.query.QueryFactory;
 import org.apache.jena.query.ResultSetFormatter;
 import org.apache.jena.rdf.model.Model;
+import org.apache.jena.rdf.model.ModelFactory;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However many requests a SERVICE takes, it gives what one call with its own pattern would. */
@@ -327,8 +327,10 @@ class ServiceAsOneCallTest extends OnSmallCluster {
           asked.add(text);
           return evaluate(text);
         };
-    String query = "SELECT ?s { VALUES ?o { %s } SERVICE <E> { ?s :dose ?o } }";
-    assertEquals(450, rows(query.formatted(each(450, "#"))).size());
-    assertTrue(asked.stream().allMatch(text -> text.contains("VALUES ( ?o") && !text.contains("FILTER")), asked::toString);
+    String query = "SELECT ?s { VALUES ?o { " + each(450, "#") + " } SERVICE <E> { ?s :dose ?o } }";
+    assertEquals(450, rows(query).size());
+    assertTrue(
+        asked.stream().allMatch(text -> text.contains("VALUES ( ?o") && !text.contains("FILTER")),
+        asked::toString);
   }
 }

@@ -1,5 +1,4 @@
 package dev.hindsight.gateway.call;
-import dev.hindsight.query.Served;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.Served;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.sparql.ParsedQuery;

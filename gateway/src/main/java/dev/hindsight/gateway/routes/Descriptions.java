@@ -2,7 +2,6 @@ package dev.hindsight.gateway.routes;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;

@@ -20,10 +20,10 @@ import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
+import dev.hindsight.gateway.write.GraphClaim;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.query.Query;
-import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -58,7 +58,7 @@ final class GraphRoutes {
     String named = call.parameters().one("graph");
     Term graph =
         named != null && BLANK.matcher(named).matches() && UploadedFiles.keepsLabels(call)
-            ? Term.blank(named.substring("_:".length()))
+            ? blank(named)
             : Objects.requireNonNullElse(graphOf(call), commits.store().graph());
     boolean oneGraph = named != null || call.parameters().one("default") != null;
     UploadedFiles.Mode mode =
@@ -68,6 +68,10 @@ final class GraphRoutes {
     exchange
         .response()
         .json(200, UploadedFiles.run(call, commits, graph, mode, null, false).report());
+  }
+
+  private static Term blank(String written) {
+    return Term.blank(written.substring("_:".length()));
   }
 
   static void rollback(Call call) {
@@ -88,16 +92,23 @@ final class GraphRoutes {
     Exchange exchange = call.exchange();
     Route.segments(exchange, 0);
     exchange.allow("POST");
-    String text = call.parameters().one("prefix");
+    String prefix = call.parameters().one("prefix");
+    // A label may be too long for an address.
+    String label = prefix == null ? new String(exchange.bytes(), UTF_8) : "";
     if (call.parameters().one("store") == null
-        || text == null
-        || text.getBytes(UTF_8).length > GraphPrefix.MAX_BYTES + 1) {
+        || (prefix == null
+            ? !BLANK.matcher(label).matches()
+            : prefix.getBytes(UTF_8).length > GraphPrefix.MAX_BYTES + 1)) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
-          "a claim takes store=NAME and prefix=TEXT, of at most %d bytes"
+          "a claim takes store=NAME, and prefix=TEXT of at most %d bytes or a body of _:LABEL"
               .formatted(GraphPrefix.MAX_BYTES));
     }
-    long version = beginUpload(call, WriteKind.CLAIM).claim(GraphPrefix.parse(text));
+    Commits commits = beginUpload(call, WriteKind.CLAIM);
+    long version =
+        prefix == null
+            ? GraphClaim.run(call, commits, blank(label))
+            : commits.claim(GraphPrefix.parse(prefix));
     exchange.response().json(200, Map.of("version", version));
   }
 
@@ -244,9 +255,8 @@ final class GraphRoutes {
     boolean replacing = exchange.method().equals("PUT");
     Commits commits = beginUpload(call, replacing ? WriteKind.REPLACE_GRAPH : WriteKind.ADD_FILES);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
-    Syntax syntax = Syntax.named(exchange.mediaType());
     boolean deleting = call.parameters().flag("delete");
-    if (graph == null && (syntax == Syntax.N_QUADS || syntax == Syntax.TRIG)) {
+    if (graph == null && UploadedFiles.statesQuads(call)) {
       graph = commits.store().graph();
     } else if (graph == null && deleting) {
       throw new HindsightException(

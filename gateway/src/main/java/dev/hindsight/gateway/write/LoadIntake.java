@@ -37,7 +37,6 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final List<Sink> sinks = new ArrayList<>();
-  private final Omissions omissions = new Omissions();
   private final NamedGraphs graphs = new NamedGraphs();
   private @Nullable BulkLoad bulk;
 
@@ -73,10 +72,6 @@ final class LoadIntake {
 
   long count() {
     return sinks.stream().mapToLong(sink -> sink.count).sum();
-  }
-
-  Omissions omissions() {
-    return omissions;
   }
 
   /** Refuses early, and by name, what the commit would. */
@@ -169,16 +164,6 @@ final class LoadIntake {
       } else {
         feed().add(subject, predicate, object, graph);
       }
-    }
-
-    @Override
-    public void ignored(String file) {
-      omissions.file(file);
-    }
-
-    @Override
-    public void ignoredKey(String key) {
-      omissions.key(key);
     }
 
     BulkLoad.Feed feed() {

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.rdf.OmissionSink;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -7,20 +8,20 @@ import java.util.Set;
 import org.apache.commons.lang3.StringUtils;
 
 /** What a write's files held and it did not load, for its answer. Any thread may add to it. */
-final class Omissions {
+final class Omissions implements OmissionSink {
   private static final int MOST_LISTED = 1000;
   private static final int LONGEST_NAME = 1000;
 
   private final Set<String> files = new LinkedHashSet<>();
   private final Set<String> keys = new LinkedHashSet<>();
 
-  /** A file in an archive, whose name gives no syntax. */
-  void file(String name) {
+  @Override
+  public void file(String name) {
     note(files, name);
   }
 
-  /** A key of JSON-LD that no context defines. */
-  void key(String name) {
+  @Override
+  public void key(String name) {
     note(keys, name);
   }
 

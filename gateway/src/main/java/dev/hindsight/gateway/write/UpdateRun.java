@@ -51,7 +51,6 @@ import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.update.Update;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
 final class UpdateRun {
@@ -426,9 +425,7 @@ final class UpdateRun {
     Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
     List<Quad> quads = new ArrayList<>();
     QuadSink sink =
-        new QuadSink() {
-          @Override
-          public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
+        (subject, predicate, object, graph) ->
             quads.add(
                 pending.hold(
                     new Quad(
@@ -436,21 +433,9 @@ final class UpdateRun {
                         predicate.toTerm(),
                         object.toTerm(),
                         graph == null ? usualGraph : graph.toTerm())));
-          }
-
-          @Override
-          public void ignored(String file) {
-            omissions.file(file);
-          }
-
-          @Override
-          public void ignoredKey(String key) {
-            omissions.key(key);
-          }
-        };
     try (MemoryAccount.Holding body = call.exchange().memory().open()) {
       body.resize(fetched.body().length);
-      UploadedFiles.readerFor(call)
+      UploadedFiles.readerFor(call, omissions)
           .read(
               new ByteArrayInputStream(fetched.body()),
               new Document(address, syntax, fetched.address().toString(), null)

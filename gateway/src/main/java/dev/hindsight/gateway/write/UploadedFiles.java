@@ -74,6 +74,7 @@ public final class UploadedFiles {
   private final boolean skipping;
   private final boolean keepsLabels;
   private final List<String> rejects = new ArrayList<>();
+  private final Omissions omissions = new Omissions();
   private boolean created;
 
   /** Of every file's syntax and bytes, if the request has an idempotency key. */
@@ -125,7 +126,7 @@ public final class UploadedFiles {
     }
     LoadIntake intake = new LoadIntake(call, commits, rest, graph, mode, deleting, THREADS);
     UploadedFiles upload = new UploadedFiles(call, intake, base, commits.hasKey());
-    String name = Objects.requireNonNullElse(call.parameters().one("name"), "the upload");
+    String name = nameOf(call);
     String type = exchange.mediaType();
     String typeHeader = exchange.headerList(HttpHeaderNames.CONTENT_TYPE);
     Syntax syntax = type.startsWith("multipart/") ? null : syntaxOf(upload.format, type, name);
@@ -159,31 +160,43 @@ public final class UploadedFiles {
                 return intake.commit(pending);
               });
       return new Result(
-          intake
-              .omissions()
-              .addedTo(
-                  Json.object(
-                      "version",
-                      version,
-                      "triples",
-                      intake.count(),
-                      "skipped",
-                      upload.rejects.size(),
-                      "rejects",
-                      upload.rejects)),
+          upload.omissions.addedTo(
+              Json.object(
+                  "version",
+                  version,
+                  "triples",
+                  intake.count(),
+                  "skipped",
+                  upload.rejects.size(),
+                  "rejects",
+                  upload.rejects)),
           upload.created);
     } finally {
       intake.abort();
     }
   }
 
+  private static String nameOf(Call call) {
+    return Objects.requireNonNullElse(call.parameters().one("name"), "the upload");
+  }
+
+  /** Whether the request says that its body is in a syntax that names graphs. */
+  public static boolean statesQuads(Call call) {
+    Syntax syntax =
+        stated(call.parameters().one("format"), call.exchange().mediaType(), nameOf(call));
+    return syntax == Syntax.N_QUADS || syntax == Syntax.TRIG;
+  }
+
   /** A stated format decides; then a media type that is particular to RDF; then the file's name. */
-  static Syntax syntaxOf(@Nullable String format, String mediaType, String name) {
+  private static @Nullable Syntax stated(@Nullable String format, String mediaType, String name) {
     Syntax byType = mediaType.equals("text/plain") ? Syntax.N_TRIPLES : Syntax.named(mediaType);
     Syntax byName = Syntax.ofFile(name);
     boolean particular = byType != null && byType.mediaType().equals(mediaType);
-    Syntax syntax =
-        format != null ? Syntax.named(format) : particular || byName == null ? byType : byName;
+    return format != null ? Syntax.named(format) : particular || byName == null ? byType : byName;
+  }
+
+  static Syntax syntaxOf(@Nullable String format, String mediaType, String name) {
+    Syntax syntax = stated(format, mediaType, name);
     if (syntax == null
         && format == null
         && (Syntax.isArchive(name) || mediaType.equals("application/zip"))) {
@@ -200,7 +213,7 @@ public final class UploadedFiles {
     return syntax;
   }
 
-  static RdfReader readerFor(Call call) {
+  static RdfReader readerFor(Call call, Omissions omissions) {
     Fetcher fetcher = call.backend().fetcher();
     return new RdfReader(
         call.backend().workers(),
@@ -208,7 +221,8 @@ public final class UploadedFiles {
             new ByteArrayInputStream(
                 fetcher
                     .fetch(context.toString(), Syntax.JSON_LD.mediaType(), call.deadline())
-                    .body()));
+                    .body()),
+        omissions);
   }
 
   private void read(InputStream file, String name, Syntax syntax, Delivery delivery) {
@@ -235,7 +249,7 @@ public final class UploadedFiles {
   }
 
   private void parse(InputStream file, String name, Syntax syntax, Delivery delivery) {
-    readerFor(call)
+    readerFor(call, omissions)
         .read(
             file,
             new Document(name, syntax, base, skipping ? this::reject : null, keepsLabels, delivery),

@@ -1,10 +1,7 @@
 package dev.hindsight.query.run;
-import static java.util.stream.Collectors.joining;
+
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
+import static java.util.stream.Collectors.joining;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,13 +13,17 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.Endpoints;
 import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of one SERVICE at one endpoint, and the queries that are made of it.
@@ -142,7 +143,9 @@ final class RemoteService {
   End read(Keys asked, long limit, Deadline deadline, Sink sink) {
     Keys keys = asked.without(echoed);
     String pattern =
-        keys.equals(asked) ? pattern(keys) : "{ " + lookUp(asked) + pattern(keys) + filters(asked) + " }";
+        keys.equals(asked)
+            ? pattern(keys)
+            : "{ " + lookUp(asked) + pattern(keys) + filters(asked) + " }";
     Map<Trial, Map<String, Term>> samples = new HashMap<>();
     long rows =
         ask(
@@ -165,7 +168,8 @@ final class RemoteService {
   }
 
   /** Keeps a solution for each kind of key that has other spellings, and has not been tried. */
-  private void sample(Keys keys, Map<String, Term> solution, Map<Trial, Map<String, Term>> samples) {
+  private void sample(
+      Keys keys, Map<String, Term> solution, Map<Trial, Map<String, Term>> samples) {
     for (String variable : keys.variables) {
       Term term = solution.get(variable);
       if (term != null && term.kind().isLiteral()) {
@@ -196,8 +200,14 @@ final class RemoteService {
    */
   private String lookUp(Keys keys) {
     String others =
-        names.stream().filter(name -> !echoed.contains(name)).map(name -> " ?" + name).collect(joining());
-    return others.isEmpty() || hasWord(NOT_PLAIN) || chooses() || !echoed.containsAll(keys.variables)
+        names.stream()
+            .filter(name -> !echoed.contains(name))
+            .map(name -> " ?" + name)
+            .collect(joining());
+    return others.isEmpty()
+            || hasWord(NOT_PLAIN)
+            || chooses()
+            || !echoed.containsAll(keys.variables)
         ? ""
         : "{ SELECT DISTINCT" + others + " WHERE " + pattern(keys) + " } ";
   }
