@@ -93,6 +93,25 @@
         <configuration>
           <forkCount>0.18C</forkCount>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>real-time</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- These hold a cluster to the manual's seconds, so the others must not take its cores. -->
+          <execution>
+            <id>real-time</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>real-time</groups>
+              <forkCount>0.0625C</forkCount>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of the fault checker, which fails if any promise is broken. */
+@Tag("real-time")
 class FaultsTest {
   @Test
   void promisesHoldWhileNodesFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)

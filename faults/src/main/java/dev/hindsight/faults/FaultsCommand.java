@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Option;
 
 /** {@code hindsight faults}. */
@@ -48,6 +49,12 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(names = "--duration", defaultValue = "5m", description = "No fault begins after this.")
   private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--episodes",
+      showDefaultValue = Help.Visibility.NEVER,
+      description = "Nor after so many draws of faults.")
+  private int draws = Integer.MAX_VALUE;
 
   @Option(
       names = "--settle",
@@ -72,7 +79,8 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--clients",
       split = ",",
       paramLabel = "KIND",
-      description = "Further clients to run and check: graphs, tokens, rights, cancels.")
+      description =
+          "Further clients to run and check: graphs, tokens, rights, cancels, homes, writers.")
   private @Nullable List<Client> clients;
 
   @Option(names = "--out", description = "A new folder for the cluster, report and timeline.")
@@ -198,18 +206,16 @@ public final class FaultsCommand implements Callable<Integer> {
     for (Fault kind : Fault.values()) {
       if ((loopDisks || !kind.needsLoopDisks())
           && (faketime != null || kind != Fault.CLOCK)
+          && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
           && (nodes == 0 || !kind.needsOwnPlanners())) {
         possible.put(kind.label(), kind);
       }
-    }
-    if (faults == null) {
-      possible.values().removeIf(Fault::mustBeNamed);
     }
     List<Fault> kinds = new ArrayList<>();
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks, --faketime and --nodes 0 add more"
+          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3 and --nodes 0 add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
     }
@@ -273,7 +279,8 @@ public final class FaultsCommand implements Callable<Integer> {
       List<Episode> episodes;
       try (backups) {
         backups.start();
-        episodes = new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration);
+        episodes =
+            new Nemesis(cluster, workload, clock, System.out).run(kinds, seed, duration, draws);
       }
       if (episodes.stream().allMatch(episode -> episode.problems().isEmpty())) {
         Thread.sleep(settle);

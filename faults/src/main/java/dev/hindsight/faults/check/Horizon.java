@@ -6,20 +6,21 @@ import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.Write;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The newest version that any client had heard of at each moment. */
 final class Horizon {
   private final NavigableMap<Long, Exchange> records = new TreeMap<>();
 
   Horizon(History history) {
-    history
-        .exchanges()
+    Stream.concat(history.exchanges(), history.ruleRequests().stream().map(RuleRequest::exchange))
         .filter(Exchange::succeeded)
         .sorted(Comparator.comparingLong(Exchange::end))
         .forEachOrdered(
@@ -56,6 +57,15 @@ final class Horizon {
             Promise.BACKUP,
             command.version() >= before(command.start()),
             () -> backup.describe() + after(command.start()));
+      }
+    }
+    for (RuleRequest request : history.ruleRequests()) {
+      Exchange write = request.exchange();
+      if (write.succeeded()) {
+        verdict.expect(
+            Promise.FRESH,
+            write.version() > before(write.start()),
+            () -> request.describe() + after(write.start()));
       }
     }
     Map<Long, Write> owners = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.hindsight.faults.check;
 
+import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
@@ -30,6 +31,11 @@ final class Plans {
 
   static void check(History history, Verdict verdict) {
     List<Read> reads = history.reads().stream().filter(read -> read.view().hidden() == 0).toList();
+    for (Episode episode : history.episodes()) {
+      if (episode.faults().contains(Episode.NOTHING_LEARNED)) {
+        verdict.expect(Promise.EXERCISED, false, episode::describe);
+      }
+    }
     Calm.of(history).forEach(calm -> checkInSlices(calm.answers(reads), verdict, calm));
   }
 

@@ -10,7 +10,8 @@ public enum Promise {
   SERIALIZABLE("a conditional update reads the state just before its commit"),
   EXPLICIT("P3 P5: every failure has a documented code that names its cause"),
   PROMPT("P5 I11: a healthy gateway answers or refuses by the deadline"),
-  QUICK("P5 I11: a healthy gateway that refuses a query or an update for overload does so at once"),
+  QUICK(
+      "P5 I11: a healthy gateway that refuses anything but an upload for overload does so in a second"),
   AVAILABLE("losing a minority, or a store that it does not need, fails no query; writes go on"),
   WRITABLE("losing a minority fails no write"),
   RECOVERS("the cluster recovers by itself"),
@@ -20,11 +21,13 @@ public enum Promise {
   CANCELLED("I11: a query that is cancelled, or loses its client, stops"),
   PLANS("P4: settled plans are no slower than the baseline, on copies or on the stores"),
   RIGHTS("I13: to a token for some stores, every answer is exactly that of those stores"),
+  WRITE_RIGHTS("a write that touches a store which its token may not write is refused whole"),
+  HOMES("a claimed prefix and a created graph keep their store"),
   ROUTED("no copy answers with copies=off or for a store that may not be copied"),
   COPIES_USED("I14 I15: once conditions have settled, every gateway answers mostly from copies"),
   COPIES_FIT("a copy keeps within its gateway's limit"),
   COPIES_STAY("I15: a pause moves no copy"),
-  EXERCISED("the run met each route, and the rebuilds of copies, that it was meant to test");
+  EXERCISED("the run met each route, rebuild of a copy and learned plan that it was meant to test");
 
   private final String statement;
 

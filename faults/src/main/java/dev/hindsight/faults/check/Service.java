@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
+import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.model.Forks;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 /** Checks how requests failed, when they were allowed to, and that the cluster came back. */
 record Service(History history, Verdict verdict) {
   private static final long GRACE_SECONDS = 5;
-  private static final long LATEST_REFUSAL_MICROS = 3_000_000;
+  private static final long LATEST_REFUSAL_MICROS = 1_000_000;
   private static final long LONGEST_GAP_MICROS = 10_000_000;
 
   void check() {
@@ -28,6 +29,7 @@ record Service(History history, Verdict verdict) {
     }
     history.backups().forEach(this::check);
     history.tokenRequests().forEach(this::check);
+    history.ruleRequests().forEach(this::check);
     history.cancellations().forEach(this::check);
     for (Episode episode : history.episodes()) {
       verdict.expect(
@@ -59,8 +61,8 @@ record Service(History history, Verdict verdict) {
       return;
     }
     Supplier<String> evidence = evidence(change.toString(), attempt);
-    if (attempt.overloaded() && !change.isBulk()) {
-      verdict.expect(Promise.QUICK, attempt.micros() <= LATEST_REFUSAL_MICROS, evidence);
+    if (!change.isBulk()) {
+      checkRefusal(attempt, evidence);
     }
     if (mustBeServed(attempt, history.stores())) {
       // The manual says that a split fails the loads which are under way.
@@ -83,9 +85,7 @@ record Service(History history, Verdict verdict) {
       return;
     }
     Supplier<String> evidence = evidence(read.view().describe() + " " + read.mode(), query);
-    if (query.overloaded()) {
-      verdict.expect(Promise.QUICK, query.micros() <= LATEST_REFUSAL_MICROS, evidence);
-    }
+    checkRefusal(query, evidence);
     if (mustBeServed(query, Forks.storesNeeded(read.view(), history.stores()))) {
       verdict.expect(Promise.AVAILABLE, query.succeeded() || query.overloaded(), evidence);
     }
@@ -126,11 +126,33 @@ record Service(History history, Verdict verdict) {
     }
     boolean isQuery = request.verb() == TokenRequest.Verb.QUERY;
     check(exchange, isQuery, Exchange.DEADLINE_SECONDS);
+    Supplier<String> evidence = evidence(request.verb() + " of token " + request.token(), exchange);
+    checkRefusal(exchange, evidence);
+    checkServed(isQuery ? Promise.AVAILABLE : Promise.WRITABLE, exchange, evidence);
+  }
+
+  private void check(RuleRequest request) {
+    Exchange exchange = request.exchange();
+    if (request.isRightlyRefused()) {
+      return;
+    }
+    check(exchange, false, Exchange.DEADLINE_SECONDS);
+    Supplier<String> evidence = evidence(request.verb() + " " + request.subject(), exchange);
+    if (!request.verb().isUpload()) {
+      checkRefusal(exchange, evidence);
+    }
+    checkServed(Promise.WRITABLE, exchange, evidence);
+  }
+
+  private void checkServed(Promise promise, Exchange exchange, Supplier<String> evidence) {
     if (metHealthyGateway(exchange) && mustBeServed(exchange, history.stores())) {
-      verdict.expect(
-          isQuery ? Promise.AVAILABLE : Promise.WRITABLE,
-          exchange.succeeded() || exchange.overloaded(),
-          evidence(request.verb() + " of token " + request.token(), exchange));
+      verdict.expect(promise, exchange.succeeded() || exchange.overloaded(), evidence);
+    }
+  }
+
+  private void checkRefusal(Exchange exchange, Supplier<String> evidence) {
+    if (exchange.overloaded() && metHealthyGateway(exchange)) {
+      verdict.expect(Promise.QUICK, exchange.micros() <= LATEST_REFUSAL_MICROS, evidence);
     }
   }
 

@@ -23,6 +23,7 @@ public final class Verdict {
     new Replay(history, receipts, horizon, verdict).check();
     new Service(history, verdict).check();
     new Tokens(history, verdict).check();
+    new Rules(history, verdict).check();
     Plans.check(history, verdict);
     new Routes(history, verdict).check();
     new CopyRules(history, verdict).check();

@@ -22,6 +22,8 @@ public record Episode(
     Set<String> soundStores,
     Set<Integer> gateways,
     List<String> problems) {
+  /** Among the faults, if there was to be a plan to mislead, and none was learned. */
+  public static final String NOTHING_LEARNED = "no plan is learned";
 
   public boolean overlaps(Exchange exchange) {
     return overlaps(exchange.start(), exchange.end());

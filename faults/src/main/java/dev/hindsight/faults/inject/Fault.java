@@ -62,12 +62,10 @@ public enum Fault {
   OLD_LEDGER_UNDER_GATEWAYS,
   TWO_REBUILDS,
   OVERRIDE,
-  WAIVE;
-
-  /** These run only if they are named, so that a seed keeps the faults that it has always drawn. */
-  public boolean mustBeNamed() {
-    return compareTo(ROLLED_BACK_LEDGER) > 0;
-  }
+  WAIVE,
+  OLD_LEDGER_AND_EMPTY_VOTER,
+  LEDGER_MISHAP,
+  RELAYS_DOWN;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

@@ -77,6 +77,19 @@ final class Injection {
       case TWO_REBUILDS -> ledger().loseTwice();
       case OVERRIDE -> ledger().override();
       case WAIVE -> ledger().waive();
+      case OLD_LEDGER_AND_EMPTY_VOTER -> ledger().rollBackWithAnEmptyVoter();
+      case LEDGER_MISHAP -> new LedgerMishap(operator(), workload, status, random).run();
+      case RELAYS_DOWN -> {
+        // If there are two tiers, the first relays are the upper one.
+        List<String> first = status.withRole("relay").subList(0, Nemesis.RELAYS_OF_A_NODE);
+        List<String> relays = shuffled(first).subList(1, first.size());
+        if (random.nextBoolean()) {
+          kill(fault, relays);
+        } else {
+          relays.forEach(relay -> impose(Rule.block(touching(hit(fault, relay)))));
+        }
+        Thread.sleep(Duration.ofSeconds(10));
+      }
       case STORE_DOWN -> {
         String store = any(status.shards()).store();
         kill(fault, status.names(n -> n.shards().stream().anyMatch(s -> s.store().equals(store))));

@@ -2,6 +2,7 @@ package dev.hindsight.faults.inject;
 
 import dev.hindsight.faults.cluster.Links.Rule;
 import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.load.Workload;
 import dev.hindsight.faults.model.Forks;
 import java.io.IOException;
@@ -25,7 +26,7 @@ record LearningFaults(
     for (; seconds < LEARNING_SECONDS && !workload.hasLearnedForks(); seconds++) {
       Thread.sleep(Duration.ofSeconds(1));
     }
-    operator.log().accept(seconds < LEARNING_SECONDS ? "a plan is learned" : "no plan is learned");
+    operator.log().accept(seconds < LEARNING_SECONDS ? "a plan is learned" : Episode.NOTHING_LEARNED);
     if (fault == Fault.SAMPLES_LOST || fault == Fault.SAMPLES_CUT) {
       loseHistory(fault == Fault.SAMPLES_CUT);
     }

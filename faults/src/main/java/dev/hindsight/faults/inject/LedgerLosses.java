@@ -36,6 +36,12 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
 
   private void loseAmidWrites(Fault fault, List<String> victims)
       throws IOException, InterruptedException {
+    killAmidWrites(fault, victims);
+    wipe(status.withRole("ledger"));
+    rebuild(victims);
+  }
+
+  void killAmidWrites(Fault fault, List<String> victims) throws IOException, InterruptedException {
     List<String> gateways = status.withRole("gateway");
     List<String> replicas = status.withRole("replica");
     Rule far =
@@ -55,8 +61,6 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     } finally {
       links.remove(far);
     }
-    wipe(status.withRole("ledger"));
-    rebuild(victims);
   }
 
   /** The members and gateways start first, and are asked what an old ledger can answer alone. */
@@ -69,11 +73,46 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     cluster().start(ledgerAndGateways());
     Nemesis.await(
         cluster(), ledgerAndGateways()::contains, node -> !node.state().equals("unreachable"));
+    askOfNoStore();
+    rebuild(status.names());
+  }
+
+  /**
+   * Of a shard's voters, one is as old as the ledger, one is empty, and the one that knows better
+   * returns late.
+   */
+  void rollBackWithAnEmptyVoter() throws IOException, InterruptedException {
+    List<String> members = status.withRole("ledger");
+    List<String> voters =
+        Choices.shuffled(status.voters(Choices.any(status.shards(), random)), random);
+    if (voters.size() < 3
+        || !status.canSpare(voters.subList(0, 1))
+        || !status.canSpare(voters.subList(1, 2))) {
+      rollBack();
+      return;
+    }
+    List<String> late = voters.subList(2, voters.size());
+    kill(Fault.KILL, voters.subList(0, 1));
+    save(members);
+    workload.crowd(0);
+    kill(Fault.OLD_LEDGER_AND_EMPTY_VOTER, status.names());
+    operator.log().accept(Fault.EMPTY_DISK.label() + " " + voters.get(1) + ", late " + late);
+    cluster().files(voters.get(1)).empty();
+    putBack(members);
+    start(without(status.names(), late), late);
+    askOfNoStore();
+    rebuild(late);
+  }
+
+  static List<String> without(List<String> nodes, List<String> absent) {
+    return nodes.stream().filter(node -> !absent.contains(node)).toList();
+  }
+
+  private void askOfNoStore() throws InterruptedException {
     for (int question = 0; question < QUESTIONS; question++) {
       workload.askOfNoStore();
       Thread.sleep(500);
     }
-    rebuild(status.names());
   }
 
   /** The gateways run on. What is lost is a split, or only what the clients did meanwhile. */
@@ -95,7 +134,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
   void loseTwice() throws IOException, InterruptedException {
     List<String> members = status.withRole("ledger");
     List<String> absent = spare(members);
-    List<String> present = members.stream().filter(member -> !absent.contains(member)).toList();
+    List<String> present = without(members, absent);
     kill(Fault.TWO_REBUILDS, members);
     for (int round = 0; round < 2; round++) {
       cluster().kill(present);
@@ -115,7 +154,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     List<String> members = status.withRole("ledger");
     List<String> absent = spare(members);
     kill(Fault.OVERRIDE, members);
-    start(members.stream().filter(member -> !absent.contains(member)).toList(), absent);
+    start(without(members, absent), absent);
     // Four of five start by themselves.
     if (!absent.isEmpty() && members.size() == 3) {
       run("ledger-override");
@@ -153,14 +192,14 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
   }
 
   /** One member, if there are three or more and the stores can do without its node. */
-  private List<String> spare(List<String> members) {
+  List<String> spare(List<String> members) {
     return Choices.shuffled(members, random).stream()
         .filter(member -> status.canSpare(List.of(member)))
         .limit(members.size() < 3 ? 0 : 1)
         .toList();
   }
 
-  private void save(List<String> members) throws IOException, InterruptedException {
+  void save(List<String> members) throws IOException, InterruptedException {
     for (String member : members) {
       cluster().pause(member, true);
       cluster().backup(member + "-ledger").copyFrom(folderOf(member));
@@ -168,19 +207,19 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     }
   }
 
-  private void putBack(List<String> members) throws IOException, InterruptedException {
+  void putBack(List<String> members) throws IOException, InterruptedException {
     for (String member : members) {
       folderOf(member).copyFrom(cluster().backup(member + "-ledger"));
     }
   }
 
-  private void kill(Fault fault, List<String> nodes) throws IOException, InterruptedException {
+  void kill(Fault fault, List<String> nodes) throws IOException, InterruptedException {
     operator.victims().addAll(nodes);
     operator.log().accept(fault.label() + " " + String.join(",", nodes));
     cluster().kill(nodes);
   }
 
-  private void wipe(List<String> members) throws IOException, InterruptedException {
+  void wipe(List<String> members) throws IOException, InterruptedException {
     for (String member : members) {
       folderOf(member).empty();
     }
@@ -191,8 +230,7 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     run("ledger-rebuild");
   }
 
-  private void start(List<String> stopped, List<String> absent)
-      throws IOException, InterruptedException {
+  void start(List<String> stopped, List<String> absent) throws IOException, InterruptedException {
     cluster().start(stopped);
     // Clients meet the members, once those listen.
     Nemesis.await(
@@ -200,11 +238,11 @@ record LedgerLosses(Operator operator, Workload workload, Status status, Splitta
     Thread.sleep(random.nextInt(5000));
   }
 
-  private void run(String... command) throws IOException, InterruptedException {
+  void run(String... command) throws IOException, InterruptedException {
     operator.log().accept(operator.run(command).replace('\n', ' '));
   }
 
-  private List<String> ledgerAndGateways() {
+  List<String> ledgerAndGateways() {
     return status.names(
         node -> node.roles().contains("ledger") || node.roles().contains("gateway"));
   }

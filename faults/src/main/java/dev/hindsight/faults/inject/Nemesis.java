@@ -20,7 +20,10 @@ import java.util.function.Predicate;
 
 /** Runs episodes of faults one after another, and waits for the cluster to recover from each. */
 public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintStream progress) {
-  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
+  /** A node fails only if all of its relays do. */
+  public static final int RELAYS_OF_A_NODE = 3;
+
+  static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final int MAX_COMPANIONS = 2;
 
   private interface Script {
@@ -31,7 +34,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
    * Each kind leads an episode once, in an order that the seed gives, before any leads again. It
    * stops early if the cluster does not recover, since more faults could exceed the fault model.
    */
-  public List<Episode> run(List<Fault> kinds, long seed, Duration duration)
+  public List<Episode> run(List<Fault> kinds, long seed, Duration duration, int draws)
       throws IOException, InterruptedException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<Fault> companions = kinds.stream().filter(kind -> !kind.runsAlone()).toList();
@@ -39,7 +42,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
     List<Episode> episodes = new ArrayList<>();
     long end = clock.micros() + duration.toMillis() * 1000;
     Thread.sleep(Duration.ofSeconds(3));
-    while (clock.micros() < end) {
+    for (int draw = 0; draw < draws && clock.micros() < end; draw++) {
       SplittableRandom random = seeds.split();
       if (deck.isEmpty()) {
         deck.addAll(kinds);

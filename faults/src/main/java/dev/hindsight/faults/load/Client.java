@@ -5,5 +5,7 @@ public enum Client {
   GRAPHS,
   TOKENS,
   RIGHTS,
-  CANCELS
+  CANCELS,
+  HOMES,
+  WRITERS
 }

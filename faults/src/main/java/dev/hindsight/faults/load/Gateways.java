@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -60,7 +61,7 @@ public final class Gateways implements AutoCloseable {
   record Request(String method, String target, List<String> headers, String body) {
     /** Responses about the cluster itself name no version. */
     boolean isAboutData() {
-      return Stream.of("/tokens", "/queries", "/metrics", "/copies", "/stores")
+      return Stream.of("/tokens", "/queries", "/metrics", "/copies", "/stores", "/explain", "/shapes")
           .noneMatch(target::startsWith);
     }
   }
@@ -152,10 +153,28 @@ public final class Gateways implements AutoCloseable {
   Text manage(int gateway, String method, String path, String json) throws InterruptedException {
     List<String> lines = new CopyOnWriteArrayList<>();
     Request request =
-        new Request(method, path + "?", List.of("Content-Type", "application/json"), json);
+        new Request(method, path.endsWith("&") ? path : path + "?", List.of("Content-Type", "application/json"), json);
     return new Text(
         send(gateway, request, Exchange.DEADLINE_SECONDS, lines::add).exchange(),
         String.join("\n", lines));
+  }
+
+  /** Sends a query or an update with a token of its own. */
+  Exchange present(int gateway, String secret, String kind, String text)
+      throws InterruptedException {
+    List<String> headers =
+        List.of("Authorization", "Bearer " + secret, "Content-Type", "application/sparql-" + kind);
+    Request request = new Request("POST", "/sparql?", headers, text);
+    return send(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {}).exchange();
+  }
+
+  /** Has each gateway drop what it has learned of a query's shape. */
+  void forgetShape(String query) throws IOException, InterruptedException {
+    for (int gateway : inUse) {
+      String explain = "/explain?query=" + URLEncoder.encode(query, UTF_8) + "&";
+      String shape = JSON.readTree(manage(gateway, "GET", explain, "").body()).path("shape").asText();
+      manage(gateway, "POST", "/shapes/" + shape + "/forget", "");
+    }
   }
 
   /** The names of the cluster's stores, or none if the gateway does not say. */

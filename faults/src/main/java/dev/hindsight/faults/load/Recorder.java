@@ -160,6 +160,15 @@ final class Recorder {
     return write;
   }
 
+  /** Sends a write that must be refused. Any trace of it makes an answer wrong. */
+  Exchange writeUnrecorded(String token, Change change) throws InterruptedException {
+    Request plain = request(writeIds.incrementAndGet(), change, Repeat.NEVER);
+    List<String> headers = new ArrayList<>(plain.headers());
+    headers.addAll(List.of("Authorization", "Bearer " + token));
+    Request request = new Request(plain.method(), plain.target(), headers, plain.body());
+    return gateways.send(gateways.choose(), request, Exchange.DEADLINE_SECONDS, _ -> {}).exchange();
+  }
+
   /** Notes a change that a command made between two times. */
   void commanded(Change change, long start, long end) {
     Exchange command = new Exchange(start, end, 0, 0, Exchange.BY_COMMAND, "", "", 0);

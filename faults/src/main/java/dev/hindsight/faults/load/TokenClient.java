@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and revokes tokens, and presents each to every gateway, at once and long after. */
 final class TokenClient {
@@ -34,7 +35,10 @@ final class TokenClient {
   }
 
   boolean step(SplittableRandom random) throws IOException, InterruptedException {
-    make();
+    Token token = make(numbers.incrementAndGet());
+    if (token != null) {
+      live.add(token);
+    }
     if (live.size() > KEPT_TOKENS) {
       revokeOldest();
     }
@@ -44,8 +48,16 @@ final class TokenClient {
     return true;
   }
 
-  private void make() throws IOException, InterruptedException {
+  /** Makes a token that is presented only by queries, and revokes it. It changes no shard. */
+  void makeAndRevoke() throws IOException, InterruptedException {
     long number = numbers.incrementAndGet();
+    Token token = make(writes(number) ? numbers.incrementAndGet() : number);
+    if (token != null) {
+      revoke(token);
+    }
+  }
+
+  private @Nullable Token make(long number) throws IOException, InterruptedException {
     String rights =
         """
         {"name": "%s", "read": ["*"], "write": ["%s"]}"""
@@ -57,16 +69,24 @@ final class TokenClient {
           new Token(number, new ObjectMapper().readTree(reply.body()).path("token").asText());
       made.add(token);
       present(token);
-      live.add(token);
+      return token;
+    }
+    return null;
+  }
+
+  private static boolean writes(long number) {
+    return number % 4 == 0;
+  }
+
+  private void revokeOldest() throws InterruptedException {
+    Token token = live.poll();
+    if (token != null) {
+      revoke(token);
     }
   }
 
   /** It is presented just before, so that any gateway which would remember it does. */
-  private void revokeOldest() throws InterruptedException {
-    Token token = live.poll();
-    if (token == null) {
-      return;
-    }
+  private void revoke(Token token) throws InterruptedException {
     present(token);
     String path = "/tokens/" + requests.tokenName(token.number());
     Exchange exchange = gateways.manage(gateways.choose(), "DELETE", path, "").exchange();
@@ -80,19 +100,13 @@ final class TokenClient {
 
   /** The query is always the same, so that its answer is in the cache. */
   private void present(Token token) throws InterruptedException {
-    Verb verb = token.number() % 4 == 0 ? Verb.UPDATE : Verb.QUERY;
-    List<String> headers =
-        List.of(
-            "Authorization",
-            "Bearer " + token.secret(),
-            "Content-Type",
-            verb == Verb.QUERY ? "application/sparql-query" : "application/sparql-update");
-    String text = verb == Verb.QUERY ? requests.tokenQuery() : requests.tokenUpdate(token.number());
+    Verb verb = writes(token.number()) ? Verb.UPDATE : Verb.QUERY;
+    String kind = verb == Verb.QUERY ? "query" : "update";
+    String text =
+        verb == Verb.QUERY ? requests.tokenQuery() : requests.tokenUpdate(token.number(), 0);
     for (int gateway : gateways.inUse()) {
       if (gateways.inUse().contains(gateway)) {
-        Gateways.Request request = new Gateways.Request("POST", "/sparql?", headers, text);
-        Exchange exchange =
-            gateways.send(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {}).exchange();
+        Exchange exchange = gateways.present(gateway, token.secret(), kind, text);
         sent.add(new TokenRequest(token.number(), verb, exchange));
       }
     }

@@ -1,5 +1,8 @@
 package dev.hindsight.faults.load;
 
+import static dev.hindsight.faults.load.Questions.anyMode;
+import static dev.hindsight.faults.load.Questions.uncached;
+
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Episode;
@@ -18,10 +21,8 @@ import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Requests;
 import dev.hindsight.faults.model.Tags;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -30,11 +31,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The open-loop mix of reads and writes. */
@@ -47,24 +45,12 @@ public final class Workload implements AutoCloseable {
 
   private static final int KEPT_LOADS = 3;
   private static final int KEPT_SMALL_RANGES = 100;
-  private static final int MAX_OPEN_PER_STREAM = 400;
   private static final int NARROW_FORKS_PER_SECOND = 20;
+  private static final int CLAIM_TRIES = 30;
   private static final int SURGE_QUERIES = 600;
   private static final int FLOOD_CLIENTS = 800;
   private static final long FLOOD_MICROS = 15_000_000;
   private static final View LARGEST = new View(Shape.PARTS, 0);
-  private static final List<Shape> ENTRY_SHAPES =
-      List.of(
-          Shape.JOIN,
-          Shape.PARTS,
-          Shape.UNCITED,
-          Shape.COUNT,
-          Shape.COUNT_EXISTS,
-          Shape.ENTRY,
-          Shape.HOMES,
-          Shape.REACH);
-  private static final long GROUP_MICROS = 3_000_000;
-  private static final long LAST_READ_MICROS = 60_000_000;
 
   private final Gateways gateways;
   private final Requests requests;
@@ -78,9 +64,10 @@ public final class Workload implements AutoCloseable {
   private final TokenClient tokens;
   private final CancelClient cancels;
   private final RunClock clock;
-  private final SplittableRandom seeds;
+  private final HomesClient homes;
+  private final Questions questions;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<Thread> streams = new ArrayList<>();
+  private final Streams streams;
   private final AtomicLong nextEntry = new AtomicLong(1);
 
   // Only acknowledged ranges are removed, each by one write, which makes effects commute.
@@ -90,8 +77,6 @@ public final class Workload implements AutoCloseable {
   private List<String> storesFound = List.of();
   private long loadBegan;
   private boolean asksNarrowForks;
-  private volatile long latestEntry = 1;
-  private volatile Change.Retag latestRetag = new Change.Retag(0, 0);
   private volatile Forks.Side heavySide = Forks.Side.LEFT;
 
   public Workload(Gateways gateways, Setting setting, RunClock clock, long seed) {
@@ -108,7 +93,9 @@ public final class Workload implements AutoCloseable {
     graphs = new GraphClient(gateways, recorder);
     tokens = new TokenClient(gateways, requests);
     cancels = new CancelClient(gateways, requests, clock);
-    seeds = new SplittableRandom(seed);
+    homes = new HomesClient(gateways, requests);
+    questions = new Questions(clock);
+    streams = new Streams(clock, seed, threads);
   }
 
   /** Writes the first data, and starts the streams of requests. */
@@ -121,141 +108,80 @@ public final class Workload implements AutoCloseable {
     }
     storesFound = gateways.stores(0);
     loadBegan = clock.micros();
-    stream(readsPerSecond, random -> ask(view(random), anyMode(random)));
-    stream(writesPerSecond, this::write);
-    stream(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
-    stream(0.25, this::bulk);
-    stream(readsPerSecond / 10, random -> ask(tagView(random), anyMode(random)));
+    streams.reads(readsPerSecond, random -> ask(questions.view(random), anyMode(random)));
+    streams.writes(writesPerSecond, this::write);
+    streams.reads(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
+    streams.writes(0.25, this::bulk);
+    streams.reads(readsPerSecond / 10, random -> ask(questions.tagView(random), anyMode(random)));
     if (requests.stores().size() > 1) {
-      stream(writesPerSecond / 20, this::retag);
+      streams.writes(writesPerSecond / 20, this::retag);
     }
-    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random, false));
-    stream(1, random -> fork(Shape.RARE_FORK, random, false));
+    streams.reads(readsPerSecond / 8, random -> fork(Shape.FORK, random, false));
+    streams.reads(1, random -> fork(Shape.RARE_FORK, random, false));
     if (others.contains(Client.GRAPHS)) {
-      stream(1, random -> () -> graphs.write(random));
-      stream(4, random -> () -> graphs.read(random));
+      streams.writes(1, random -> () -> graphs.write(random));
+      streams.reads(4, random -> () -> graphs.read(random));
     }
     if (others.contains(Client.TOKENS)) {
-      stream(0.5, random -> () -> tokens.step(random));
+      streams.writes(0.5, random -> () -> tokens.step(random));
     }
     if (others.contains(Client.CANCELS)) {
-      stream(0.25, random -> () -> cancels.step(random));
+      streams.reads(0.25, random -> () -> cancels.step(random));
     }
     startOnStores(readsPerSecond);
-    stream(readsPerSecond / 10, random -> ask(entryView(random), anyMode(random)));
-    stream(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
-    stream(2, random -> ask(View.STOCK, anyMode(random)));
-    stream(0.25, this::medium);
-    stream(1, _ -> () -> copies.look(gateways.choose()));
+    streams.reads(readsPerSecond / 10, random -> ask(questions.entryView(random), anyMode(random)));
+    streams.reads(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
+    streams.reads(2, random -> ask(View.STOCK, anyMode(random)));
+    streams.writes(0.25, this::medium);
+    streams.reads(1, _ -> () -> copies.look(gateways.choose()));
     List<Integer> masks = requests.homes().hiddenMasks();
     if (others.contains(Client.RIGHTS) && masks.size() > 1) {
-      if (!rights.makeTokens()) {
-        throw new IOException("could not make the tokens for some stores");
-      }
-      stream(0.2, _ -> rights::makeTokens);
-      stream(readsPerSecond / 5, random -> askWithSomeRights(masks, random));
+      keepTokens(false);
+      streams.reads(readsPerSecond / 5, random -> askWithSomeRights(masks, random));
     }
+    if (others.contains(Client.WRITERS) && masks.size() > 1) {
+      keepTokens(true);
+      streams.writes(2, random -> writeWithSomeRights(masks, random));
+    }
+    if (others.contains(Client.HOMES)) {
+      streams.writes(1, random -> () -> homes.step(random));
+    }
+  }
+
+  private void keepTokens(boolean writes) throws IOException, InterruptedException {
+    if (!rights.makeTokens(writes)) {
+      throw new IOException("could not make the tokens for some stores");
+    }
+    streams.writes(0.2, _ -> () -> rights.makeTokens(writes));
   }
 
   /** Serving copies would answer nearly everything else, and hide what the stores do. */
   private void startOnStores(double readsPerSecond) {
-    stream(readsPerSecond / 2, random -> ask(view(random), uncached(random, true)));
-    stream(0.25, _ -> ask(View.SCAN, Mode.STORES));
-    stream(readsPerSecond / 20, random -> ask(tagView(random), uncached(random, true)));
-    stream(readsPerSecond / 20, random -> ask(entryView(random), uncached(random, true)));
-    stream(readsPerSecond / 8, random -> fork(Shape.FORK, random, true));
-    stream(1, random -> fork(Shape.RARE_FORK, random, true));
-  }
-
-  private void stream(double perSecond, Function<SplittableRandom, Callable<?>> next) {
-    SplittableRandom random = seeds.split();
-    Semaphore room = new Semaphore(MAX_OPEN_PER_STREAM);
-    Runnable pace =
-        () -> {
-          try {
-            for (double due = clock.micros(); ; due += 1e6 * random.nextExponential() / perSecond) {
-              TimeUnit.MICROSECONDS.sleep(Math.max(1, Math.round(due) - clock.micros()));
-              if (room.tryAcquire()) {
-                Callable<?> request = next.apply(random.split());
-                threads.submit(
-                    () -> {
-                      try {
-                        return request.call();
-                      } finally {
-                        room.release();
-                      }
-                    });
-              }
-            }
-          } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
-          }
-        };
-    streams.add(Thread.ofPlatform().daemon().start(pace));
-  }
-
-  /** The popular topics are not the large ones. */
-  private static long popular(SplittableRandom random) {
-    long rank = (long) (Entries.TOPICS * Math.pow(random.nextDouble(), 4));
-    return rank * 37 + 111;
-  }
-
-  private long topic(long popular, SplittableRandom random) {
-    return random.nextInt(4) == 0 ? Entries.topic(latestEntry) : popular % Entries.TOPICS;
-  }
-
-  private View view(SplittableRandom random) {
-    long popular = popular(random);
-    long topic = topic(popular, random);
-    return switch (random.nextInt(10)) {
-      case 0, 1, 2 -> new View(Shape.JOIN, topic);
-      case 3, 4 -> new View(Shape.PARTS, topic);
-      case 5 -> new View(Shape.COUNT, popular % Entries.SOURCES);
-      case 6, 7 -> new View(Shape.ENTRY, latestEntry);
-      case 8 -> View.BALANCES;
-      default ->
-          new View(
-              Shape.CELL, random.nextBoolean() ? group() : random.nextInt(Entries.FIRST_GROUP));
-    };
-  }
-
-  /** Any question about entries whose answer is known for a token with some stores too. */
-  private View entryView(SplittableRandom random) {
-    long popular = popular(random);
-    Shape shape = ENTRY_SHAPES.get(random.nextInt(ENTRY_SHAPES.size()));
-    return switch (shape) {
-      case JOIN, PARTS, UNCITED -> new View(shape, topic(popular, random));
-      case COUNT, COUNT_EXISTS -> new View(shape, popular % Entries.SOURCES);
-      default -> new View(shape, latestEntry);
-    };
-  }
-
-  private View tagView(SplittableRandom random) {
-    Change.Retag latest = latestRetag;
-    List<Integer> items = List.of(latest.gaining(), latest.losing(), random.nextInt(Tags.ITEMS));
-    return Tags.viewOf(items.get(Math.min(2, random.nextInt(4))));
+    streams.reads(
+        readsPerSecond / 2, random -> ask(questions.view(random), uncached(random, true)));
+    streams.reads(0.25, _ -> ask(View.SCAN, Mode.STORES));
+    streams.reads(
+        readsPerSecond / 20, random -> ask(questions.tagView(random), uncached(random, true)));
+    streams.reads(
+        readsPerSecond / 20, random -> ask(questions.entryView(random), uncached(random, true)));
+    streams.reads(readsPerSecond / 8, random -> fork(Shape.FORK, random, true));
+    streams.reads(1, random -> fork(Shape.RARE_FORK, random, true));
   }
 
   private Callable<?> askWithSomeRights(List<Integer> masks, SplittableRandom random) {
-    View view = entryView(random);
+    View view = questions.entryView(random);
     int hidden = masks.get(random.nextInt(1, masks.size()));
     Mode mode = random.nextInt(5) == 0 ? uncached(random, true) : anyMode(random);
     return () -> rights.ask(view, hidden, mode);
   }
 
+  private Callable<?> writeWithSomeRights(List<Integer> masks, SplittableRandom random) {
+    int hidden = masks.get(random.nextInt(1, masks.size()));
+    return () -> rights.write(hidden, fresh(RightsClient.WIDE_ENTRIES), random);
+  }
+
   private Callable<?> retag(SplittableRandom random) {
     return send(new Change.Retag(random.nextInt(Tags.ITEMS), random.nextInt(Tags.ITEMS)), random);
-  }
-
-  private static Mode anyMode(SplittableRandom random) {
-    return random.nextBoolean() ? Mode.DEFAULT : uncached(random, false);
-  }
-
-  private static Mode uncached(SplittableRandom random, boolean onStores) {
-    if (random.nextBoolean()) {
-      return onStores ? Mode.STORES : Mode.UNCACHED;
-    }
-    return onStores ? Mode.STORES_BASELINE : Mode.BASELINE;
   }
 
   private Callable<?> ask(View view, Mode mode) {
@@ -274,12 +200,17 @@ public final class Workload implements AutoCloseable {
     heavySide = heavy;
   }
 
-  /** From now on, also asks about the forks on which a plan must be learned. */
+  /**
+   * From now on, also asks about the forks on which a plan must be learned. If they have misled
+   * before, the search has rejected that plan and backed off, so it is told to start again.
+   */
   public void startNarrowForks() throws IOException, InterruptedException {
-    if (!asksNarrowForks) {
+    if (asksNarrowForks) {
+      gateways.forgetShape(requests.query(new View(Shape.NARROW_FORK, 0)));
+    } else {
       recorder.prepare(new Change.LoadNarrowForks());
       asksNarrowForks = true;
-      stream(NARROW_FORKS_PER_SECOND, random -> fork(Shape.NARROW_FORK, random, true));
+      streams.reads(NARROW_FORKS_PER_SECOND, random -> fork(Shape.NARROW_FORK, random, true));
     }
   }
 
@@ -308,6 +239,24 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  /** Has no client write during an action. */
+  public void withoutWrites(Transfers.Interruption action)
+      throws IOException, InterruptedException {
+    streams.withoutWrites(action);
+  }
+
+  /** Makes the kinds of commit that change no shard, of which at least one is acknowledged. */
+  public void commitToNoShard() throws IOException, InterruptedException {
+    tokens.makeAndRevoke();
+    homes.settle(false);
+    for (int tries = 1; !homes.settle(true); tries++) {
+      if (tries == CLAIM_TRIES) {
+        throw new IOException("could not claim a prefix");
+      }
+      Thread.sleep(1000);
+    }
+  }
+
   public CopyWatch copies() {
     return copies;
   }
@@ -320,10 +269,6 @@ public final class Workload implements AutoCloseable {
     return requests;
   }
 
-  private int group() {
-    return Entries.FIRST_GROUP + (int) (clock.micros() / GROUP_MICROS);
-  }
-
   private Callable<?> write(SplittableRandom random) {
     int first = random.nextInt(Entries.ACCOUNTS);
     int second = (first + random.nextInt(1, Entries.ACCOUNTS)) % Entries.ACCOUNTS;
@@ -332,7 +277,7 @@ public final class Workload implements AutoCloseable {
           case 0, 1 -> new Change.Transfer(first, second, random.nextInt(1, 15));
           case 2 -> new Change.Increment(Entries.ACCOUNTS + random.nextInt(Entries.COUNTERS));
           case 3 -> new Change.Audit(first, second);
-          case 4 -> new Change.Enlist(group());
+          case 4 -> new Change.Enlist(questions.group());
           default ->
               new Change.Swap(fresh(random.nextInt(1, 4)), oldest(smallRanges, KEPT_SMALL_RANGES));
         };
@@ -355,15 +300,12 @@ public final class Workload implements AutoCloseable {
     return () -> {
       Write write = recorder.write(gateways.choose(), change, repeat);
       if (write.acknowledgement().isPresent()) {
-        if (change instanceof Change.Swap(Range added, Range removed)) {
+        if (change instanceof Change.Swap(Range added, _)) {
           (added.count() < MEDIUM_ENTRIES ? smallRanges : mediumRanges).add(added);
-          latestEntry = removed.count() > 0 && added.count() == 1 ? removed.first() : added.first();
         } else if (change instanceof Change.Load(Range added)) {
           loads.add(added);
-          latestEntry = added.first();
-        } else if (change instanceof Change.Retag retag) {
-          latestRetag = retag;
         }
+        questions.hearOf(change);
       }
       return write;
     };
@@ -434,25 +376,16 @@ public final class Workload implements AutoCloseable {
    * from the stores.
    */
   public History finish(boolean faultsKnown, List<Episode> episodes) throws InterruptedException {
-    for (Thread stream : streams) {
-      stream.interrupt();
-      stream.join();
-    }
+    streams.stop();
+    streams.awaitStop();
     threads.close();
-    Deque<View> unread = new ArrayDeque<>(Entries.everything());
-    unread.add(View.BALLAST);
-    List<Integer> unreadGateways = readFromEachGateway(unread);
-    unread.addAll(graphs.everything(Shape.GRAPH));
-    unread.addAll(graphs.everything(Shape.GRAPH_GET));
-    List<String> receipts = null;
-    long giveUp = clock.micros() + LAST_READ_MICROS;
-    for (int round = 0; receipts == null && clock.micros() < giveUp; round++) {
-      int gateway = gateways.inUse().get(round % gateways.inUse().size());
-      readUntilFailure(gateway, unread, Mode.STORES);
-      // Last of all: a write that has no receipt by now is in none of the answers.
-      receipts = unread.isEmpty() ? recorder.receipts(gateway) : null;
-      Thread.sleep(100);
-    }
+    LastRead last = new LastRead(gateways, recorder, clock);
+    List<View> views = new ArrayList<>(Entries.everything());
+    views.add(View.BALLAST);
+    List<Integer> unreadGateways = last.fromEachGateway(views);
+    views.addAll(graphs.everything(Shape.GRAPH));
+    views.addAll(graphs.everything(Shape.GRAPH_GET));
+    List<String> receipts = last.fromTheStores(views);
     if (receipts != null) {
       rights.revokeTokens();
     }
@@ -465,6 +398,8 @@ public final class Workload implements AutoCloseable {
         List.of(),
         Stream.concat(tokens.finish(receipts != null).stream(), rights.tokenRequests().stream())
             .toList(),
+        Stream.concat(homes.finish(receipts != null).stream(), rights.forbiddenWrites().stream())
+            .toList(),
         cancels.cancellations(),
         copies.finish(unreadGateways),
         faultsKnown,
@@ -474,35 +409,9 @@ public final class Workload implements AutoCloseable {
         clock.micros());
   }
 
-  /** Gives the gateways that had not answered all in time. */
-  private List<Integer> readFromEachGateway(Deque<View> views) throws InterruptedException {
-    List<Integer> failing = new ArrayList<>();
-    for (int gateway : gateways.inUse()) {
-      Deque<View> unread = new ArrayDeque<>(views);
-      long giveUp = clock.micros() + LAST_READ_MICROS;
-      readUntilFailure(gateway, unread, Mode.UNCACHED);
-      while (!unread.isEmpty() && clock.micros() < giveUp) {
-        Thread.sleep(100);
-        readUntilFailure(gateway, unread, Mode.UNCACHED);
-      }
-      if (!unread.isEmpty()) {
-        failing.add(gateway);
-      }
-    }
-    return failing;
-  }
-
-  private void readUntilFailure(int gateway, Deque<View> unread, Mode mode)
-      throws InterruptedException {
-    while (!unread.isEmpty()
-        && recorder.read(gateway, unread.getFirst(), mode).exchange().succeeded()) {
-      unread.removeFirst();
-    }
-  }
-
   @Override
   public void close() {
-    streams.forEach(Thread::interrupt);
+    streams.stop();
     threads.shutdownNow();
   }
 }

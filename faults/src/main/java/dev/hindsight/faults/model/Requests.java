@@ -106,8 +106,9 @@ public final class Requests {
     return expand("SELECT ?label {<~source/1> <~label> ?label}");
   }
 
-  public String tokenUpdate(long token) {
-    return expand("INSERT DATA " + block(List.of(quad(0, "<~token/" + token + "> <~wrote> 1"))));
+  public String tokenUpdate(long token, int store) {
+    return expand(
+        "INSERT DATA " + block(List.of(quad(store, "<~token/" + token + "> <~wrote> 1"))));
   }
 
   /** Over a million million rows, of which none passes the filter. */

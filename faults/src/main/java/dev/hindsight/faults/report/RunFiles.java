@@ -18,7 +18,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes what a run leaves behind. */
 public final class RunFiles {
-  private static final int HISTORY_FORMAT = 2;
+  private static final int HISTORY_FORMAT = 3;
 
   private RunFiles() {}
 
@@ -38,6 +38,7 @@ public final class RunFiles {
     lines.addAll(history.reads());
     lines.addAll(history.backups());
     lines.addAll(history.tokenRequests());
+    lines.addAll(history.ruleRequests());
     lines.addAll(history.cancellations());
     lines.add(history.copies());
     lines.add(Collections.singletonMap("receipts", history.receipts()));

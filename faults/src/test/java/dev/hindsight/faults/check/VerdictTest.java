@@ -14,6 +14,7 @@ import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
+import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.TokenRequest.Verb;
@@ -44,6 +45,7 @@ class VerdictTest {
   private final List<Write> writes = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
   private final List<TokenRequest> tokenRequests = new ArrayList<>();
+  private final List<RuleRequest> ruleRequests = new ArrayList<>();
   private final List<Cancellation> cancellations = new ArrayList<>();
   private final List<Episode> episodes = new ArrayList<>();
   private final List<String> receipts = new ArrayList<>();
@@ -116,6 +118,7 @@ class VerdictTest {
             writes,
             backups,
             tokenRequests,
+            ruleRequests,
             cancellations,
             new Copies(0, sizes, pauses, unread),
             true,
@@ -305,7 +308,7 @@ class VerdictTest {
   void aRefusalForOverloadMustBeQuick() {
     read(View.SCAN, failed(2, 429, "OVERLOADED", ""));
     assertBroken();
-    read(View.SCAN, new Exchange(at(2), at(6), 0, 429, "OVERLOADED", "", "", 0));
+    read(View.SCAN, new Exchange(at(2), at(3) + 1, 0, 429, "OVERLOADED", "", "", 0));
     assertBroken(Promise.QUICK);
   }
 
@@ -371,7 +374,8 @@ class VerdictTest {
     assertBroken();
     writes.add(new Write(2, ADD_TWO, List.of(failed(1, 504, "DEADLINE", Exchange.NOT_APPLIED))));
     assertBroken(Promise.WRITABLE);
-    Exchange slow = new Exchange(at(2), at(6), 0, 429, "OVERLOADED", Exchange.NOT_APPLIED, "", 0);
+    Exchange slow =
+        new Exchange(at(2), at(3) + 1, 0, 429, "OVERLOADED", Exchange.NOT_APPLIED, "", 0);
     writes.set(1, new Write(2, ADD_TWO, List.of(slow)));
     assertBroken(Promise.QUICK);
   }
@@ -646,6 +650,55 @@ class VerdictTest {
     assertBroken();
     read(View.SCAN, new Exchange(at(2), at(3), 0, 503, "STORE_UNREACHABLE", "", "store omega", 0));
     assertBroken(Promise.EXPLICIT);
+  }
+
+  @Test
+  void aRequestWithATokenMustBeRefusedInASecondToo() {
+    token(Verb.QUERY, new Exchange(at(2), at(3) + 1, 0, 429, "OVERLOADED", "", "", 0));
+    assertBroken(Promise.QUICK);
+  }
+
+  @Test
+  void misleadingTestsNothingUnlessAPlanWasLearned() {
+    episodes.add(
+        new Episode(
+            List.of(Episode.NOTHING_LEARNED), 0, 1, 1, false, Set.of(), Set.of(), List.of()));
+    assertBroken(Promise.EXERCISED);
+  }
+
+  private void rule(RuleRequest.Verb verb, Exchange exchange) {
+    ruleRequests.add(new RuleRequest(verb, "urn:graph", exchange));
+  }
+
+  @Test
+  void aGraphWithAHomeMayNotBeWrittenElsewhere() {
+    rule(RuleRequest.Verb.CLAIM, ok(1, 5));
+    rule(RuleRequest.Verb.ELSEWHERE, failed(3, 409, "CONFLICT", Exchange.NOT_APPLIED));
+    assertBroken();
+    rule(RuleRequest.Verb.ELSEWHERE, ok(5, 6));
+    assertBroken(Promise.HOMES);
+  }
+
+  @Test
+  void aGraphMustBeTakenAtItsHome() {
+    rule(RuleRequest.Verb.AT_HOME, failed(3, 409, "CONFLICT", Exchange.NOT_APPLIED));
+    assertBroken(Promise.EXPLICIT, Promise.WRITABLE);
+  }
+
+  @Test
+  void aForbiddenWriteMustBeRefused() {
+    rule(RuleRequest.Verb.FORBIDDEN, failed(1, 403, "FORBIDDEN", Exchange.NOT_APPLIED));
+    assertBroken();
+    rule(RuleRequest.Verb.FORBIDDEN_LOAD, ok(3, 6));
+    assertBroken(Promise.WRITE_RIGHTS);
+  }
+
+  @Test
+  void theVersionOfACommitToNoShardMayNotComeAgain() {
+    rule(RuleRequest.Verb.CREATE, ok(1, 5));
+    write(1, ADD_ONE, ok(3, 5));
+    receipts.add("1");
+    assertBroken(Promise.FRESH);
   }
 
   private void serveMany(int second, Route route) {

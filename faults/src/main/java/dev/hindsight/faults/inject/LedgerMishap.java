@@ -1,0 +1,224 @@
+package dev.hindsight.faults.inject;
+
+import static dev.hindsight.faults.inject.LedgerLosses.without;
+
+import dev.hindsight.faults.cluster.Cluster;
+import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.load.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * All that can befall the ledger, drawn together: what is committed just before, what the members
+ * lose, who stops with them, who returns late, and which commands the operator tries.
+ */
+final class LedgerMishap {
+  private enum Before {
+    ONLY_COMMITS_TO_NO_SHARD,
+    WRITES,
+    SPLIT,
+    MOVE,
+    DRAIN
+  }
+
+  private enum Loss {
+    NOTHING,
+    EMPTY,
+    OLD
+  }
+
+  private enum Stopped {
+    MEMBERS,
+    GATEWAYS_TOO,
+    ALL
+  }
+
+  private enum Late {
+    NOBODY,
+    MEMBER,
+    REPLICA,
+    STORE
+  }
+
+  private record Draw(
+      Before before, Loss loss, Stopped stopped, Late late, boolean overrides, boolean twice) {}
+
+  private final Operator operator;
+  private final Cluster cluster;
+  private final Workload workload;
+  private final SplittableRandom random;
+  private final Draw draw;
+  private final List<String> members;
+  private Status status;
+  private LedgerLosses ledger;
+  private List<String> late = List.of();
+
+  LedgerMishap(Operator operator, Workload workload, Status status, SplittableRandom random) {
+    this.operator = operator;
+    this.workload = workload;
+    this.status = status;
+    this.random = random;
+    cluster = operator.cluster();
+    members = status.withRole("ledger");
+    ledger = new LedgerLosses(operator, workload, status, random);
+    draw =
+        new Draw(
+            Choices.any(List.of(Before.values()), random),
+            Choices.any(List.of(Loss.NOTHING, Loss.EMPTY, Loss.EMPTY, Loss.OLD, Loss.OLD), random),
+            Choices.any(List.of(Stopped.values()), random),
+            Choices.any(List.of(Late.values()), random),
+            random.nextInt(4) == 0,
+            random.nextInt(3) == 0);
+  }
+
+  void run() throws IOException, InterruptedException {
+    operator.log().accept(draw.toString());
+    if (draw.before == Before.ONLY_COMMITS_TO_NO_SHARD) {
+      workload.withoutWrites(this::happen);
+    } else {
+      happen();
+    }
+  }
+
+  private void happen() throws IOException, InterruptedException {
+    stop();
+    List<String> present = without(members, late);
+    switch (draw.loss) {
+      case NOTHING -> {}
+      case EMPTY -> ledger.wipe(present);
+      case OLD -> ledger.putBack(present);
+    }
+    ledger.start(without(status.names(), late), late);
+    workload.askOfNoStore();
+    if (draw.loss == Loss.NOTHING) {
+      resume();
+    } else {
+      if (draw.overrides) {
+        resumeInVain();
+      }
+      rebuild();
+    }
+    if (draw.twice) {
+      if (goneStores().isEmpty()) {
+        workload.commitToNoShard();
+      }
+      ledger.kill(Fault.TWO_REBUILDS, present);
+      ledger.wipe(present);
+      ledger.start(present, late);
+      rebuild();
+    }
+    Thread.sleep(random.nextInt(5000));
+    cluster.start(late);
+    if (!goneStores().isEmpty() && (draw.loss != Loss.NOTHING || draw.twice)) {
+      rebuildIfAsked();
+    }
+  }
+
+  private void stop() throws IOException, InterruptedException {
+    if (draw.loss == Loss.OLD) {
+      ledger.save(members);
+    }
+    switch (draw.before) {
+      case ONLY_COMMITS_TO_NO_SHARD, WRITES -> {}
+      case SPLIT -> new CopyChanges(operator, status, random).split();
+      case MOVE -> new CopyChanges(operator, status, random).move();
+      case DRAIN -> new NodeChanges(operator, workload, status, random).drain();
+    }
+    status = cluster.status();
+    ledger = new LedgerLosses(operator, workload, status, random);
+    late = chooseLate();
+    List<String> stopped =
+        switch (draw.stopped) {
+          case MEMBERS -> members;
+          case GATEWAYS_TOO -> ledger.ledgerAndGateways();
+          case ALL -> status.names();
+        };
+    List<String> victims = Stream.concat(stopped.stream(), late.stream()).distinct().toList();
+    operator.log().accept("late " + late);
+    workload.commitToNoShard();
+    if (draw.before == Before.ONLY_COMMITS_TO_NO_SHARD) {
+      ledger.kill(Fault.LEDGER_MISHAP, victims);
+    } else {
+      ledger.killAmidWrites(Fault.LEDGER_MISHAP, victims);
+    }
+  }
+
+  /**
+   * Nobody, where the layout allows no better. Some store always stays, as the ledger's witness.
+   */
+  private List<String> chooseLate() {
+    Stream<List<String>> choices =
+        switch (draw.late) {
+          case NOBODY -> Stream.empty();
+          case MEMBER -> Stream.of(ledger.spare(members));
+          case REPLICA ->
+              Choices.shuffled(without(status.withRole("replica"), members), random).stream()
+                  .map(List::of)
+                  .filter(status::canSpare);
+          case STORE ->
+              Choices.shuffled(status.shards(), random).stream()
+                  .map(this::mostVoters)
+                  .filter(
+                      nodes -> status.stores().stream().anyMatch(s -> status.canSpare(s, nodes)));
+        };
+    return choices.findFirst().orElse(List.of());
+  }
+
+  /** With as few ledger members as can be. */
+  private List<String> mostVoters(Status.Shard shard) {
+    List<String> voters = status.voters(shard);
+    return voters.stream()
+        .sorted(Comparator.comparing(members::contains))
+        .limit(voters.size() / 2 + 1)
+        .toList();
+  }
+
+  private List<String> goneStores() {
+    return status.stores().stream().filter(s -> !status.canSpare(s, late)).sorted().toList();
+  }
+
+  /** For a ledger that has lost nothing. Four of five members start by themselves. */
+  private void resume() throws IOException, InterruptedException {
+    if (!goneStores().isEmpty() || (members.size() == 3 && without(members, late).size() == 2)) {
+      ledger.run(resumption());
+    }
+  }
+
+  private String[] resumption() {
+    return goneStores().isEmpty()
+        ? new String[] {"ledger-override"}
+        : Stream.concat(Stream.of("ledger-waive"), goneStores().stream()).toArray(String[]::new);
+  }
+
+  private void resumeInVain() throws InterruptedException {
+    try {
+      ledger.run(resumption());
+    } catch (IOException refused) {
+      // As it should be. Had the ledger resumed, the rebuild would now fail.
+      operator.log().accept(String.valueOf(refused.getMessage()));
+    }
+  }
+
+  private void rebuild() throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("ledger-rebuild"));
+    late.forEach(node -> command.add("--without=" + node));
+    goneStores().forEach(store -> command.add("--waive=" + store));
+    ledger.run(command.toArray(String[]::new));
+  }
+
+  /** The manual says that a waived store which knows more than the ledger needs another rebuild. */
+  private void rebuildIfAsked() throws IOException, InterruptedException {
+    long giveUp = System.nanoTime() + Nemesis.RECOVERY_LIMIT.toNanos();
+    while (workload.probe().isPresent() && System.nanoTime() < giveUp) {
+      if (cluster.command("ledger-status").contains("a rebuild")) {
+        ledger.start(List.of(), List.of());
+        ledger.run("ledger-rebuild");
+        return;
+      }
+    }
+  }
+}
