@@ -51,6 +51,7 @@ final class Judge implements AutoCloseable {
 
   private final SailRepository union = new SailRepository(new MemoryStore());
   private final Map<Statement, Set<Resource>> holders = new HashMap<>();
+  private final Map<String, String> answers = new HashMap<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final HttpServer server;
 
@@ -87,7 +88,7 @@ final class Judge implements AutoCloseable {
     if (fault == Fault.REFUSE) {
       reply(exchange, 429, "{}");
     } else if (fields.containsKey("query")) {
-      String json = answer(fields.get("query"));
+      String json = remembered(fields.get("query"));
       reply(exchange, 200, fault == Fault.CUT_SHORT ? json.substring(0, json.length() - 1) : json);
     } else {
       if (fault != Fault.FORGET_WRITES) {
@@ -121,6 +122,16 @@ final class Judge implements AutoCloseable {
       }
       connection.commit();
     }
+    answers.clear();
+  }
+
+  /** On a busy machine, a query that is sent again whenever it is slow would never be answered. */
+  private synchronized String remembered(String query) throws IOException {
+    String key = fault + query;
+    if (!answers.containsKey(key)) {
+      answers.put(key, answer(query));
+    }
+    return answers.get(key);
   }
 
   private String answer(String query) throws IOException {

@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -49,6 +52,29 @@ class LoopShareTest {
               });
           return given::complete;
         });
+  }
+
+  @Test
+  void shortFibersSpendATurnTogetherUnlessAGapPartsThem() {
+    EventLoopGroup loops = Loops.create("turns", 1);
+    try {
+      EventExecutor loop = loops.next();
+      Callable<List<Boolean>> spent =
+          () ->
+              LongStream.of(0, 1, 2, 3, 4, 6)
+                  .mapToObj(
+                      millis -> {
+                        LoopShare.of(loop).ran(millis * 1_000_000, (millis + 1) * 1_000_000, false);
+                        return LoopShare.of(loop).isSpent();
+                      })
+                  .toList();
+
+      assertEquals(
+          List.of(false, false, false, false, true, false),
+          loop.submit(spent).syncUninterruptibly().getNow());
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
   }
 
   @Test
@@ -130,7 +156,8 @@ class LoopShareTest {
                 loop,
                 () -> {
                   Fiber.await(signal);
-                  long until = System.nanoTime() + 1_000_000;
+                  // Each spends a turn by itself. Shorter ones add up only with no gap between.
+                  long until = System.nanoTime() + 5_000_000;
                   while (System.nanoTime() < until) {
                     LockSupport.parkNanos(100_000);
                   }
@@ -145,7 +172,7 @@ class LoopShareTest {
       crowd.forEach(CompletableFuture::join);
 
       int before = Fiber.await(Fiber.start(loop, () -> order.indexOf(0)));
-      assertTrue(before >= 0 && before < 25, before + " fibers ran before the timer");
+      assertTrue(before >= 0 && before < 5, before + " fibers ran before the timer");
     } finally {
       loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }

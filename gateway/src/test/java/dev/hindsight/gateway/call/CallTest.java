@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
@@ -35,6 +36,10 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.admission.WriteGate;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -195,6 +200,25 @@ class CallTest {
             call -> {
               Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
               return admit(call).congestion().awaitTurn("drugs");
+            }));
+  }
+
+  @Test
+  void theWriteGateSparesARequestThatIsTooOldToRefuse() throws Exception {
+    Set<ReadSet.Entry> reads = Set.of(ReadSet.Entry.of(null, Term.iri("urn:value"), null));
+    WriteGate gate = admission.writes();
+    gate.delay().began("stuck", System.nanoTime() - TimeUnit.HOURS.toNanos(1));
+    gate.admit("rival", reads);
+    assertThrows(
+        HindsightException.class, () -> gate.check(reads, false, PATIENT_NANOS, System.nanoTime()));
+
+    assertEquals(
+        "spared",
+        ask(
+            call -> {
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              call.checkWrite(reads);
+              return "spared";
             }));
   }
 
