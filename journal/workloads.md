@@ -157,6 +157,7 @@ Plans change with no fault too, so `thrash` reads each change's time, stores and
 A shape is exposed if it reads the store or its mirror. "No more" means within two standard deviations.
 
 - In a pause and the 3 s after it, no exposed shape's plan is revoked, and those shapes change plan no more than in the 5 s before it.
+- From the first pause on, no class of any shape has a plan revoked twice.
 - From the first pause on there are no more changes, adoptions or revocations than in the 115 s before, and the exposed shapes have no larger share of the changes.
 
 `thrash` sends SIGSTOP and SIGCONT to the processes that `--status` lists for the store. It needs

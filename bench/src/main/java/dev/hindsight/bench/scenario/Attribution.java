@@ -2,8 +2,11 @@ package dev.hindsight.bench.scenario;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Tells changes of plan that pauses caused from those that learning makes at any time. A cause
@@ -43,6 +46,19 @@ record Attribution(Period control, Period troubled, List<Period> pauses, Set<Str
         !Rise.isShown(suspects.size(), before, 0.5),
         "those shapes changed plan %d times in those seconds, and %d times in as many just before"
             .formatted(suspects.size(), before));
+
+    // Comparing with the calm stretch would excuse a plan that flips all the time.
+    Map<String, Long> flipping =
+        changes.stream()
+            .filter(it -> troubled.holds(it) && it.isRevocation())
+            .collect(
+                Collectors.groupingBy(
+                    it -> it.shape() + " " + it.shapeClass(), TreeMap::new, Collectors.counting()));
+    flipping.values().removeIf(revocations -> revocations < 2);
+    targets.judge(
+        flipping.isEmpty(),
+        "%d classes of any shape lost a plan more than once from the first pause on %s"
+            .formatted(flipping.size(), flipping));
 
     judgeAgainstControl("plans changed", changes, targets);
     judgeAgainstControl(

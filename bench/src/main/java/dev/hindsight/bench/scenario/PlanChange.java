@@ -19,7 +19,8 @@ import java.util.Set;
  *
  * @param stores all that the shape has read
  */
-record PlanChange(long timeMillis, String shape, Set<String> stores, String reason) {
+record PlanChange(
+    long timeMillis, String shape, String shapeClass, Set<String> stores, String reason) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** What the gateways have on record for the shapes that recur, the oldest first. */
@@ -54,8 +55,11 @@ record PlanChange(long timeMillis, String shape, Set<String> stores, String reas
     List<PlanChange> changes = new ArrayList<>();
     for (JsonNode change : listed) {
       String plan = change.path("plan").asText();
-      if (!plan.equals(planByClass.put(change.path("class").asText(), plan))) {
-        changes.add(new PlanChange(timeOf(change), shape, stores, change.path("reason").asText()));
+      String shapeClass = change.path("class").asText();
+      if (!plan.equals(planByClass.put(shapeClass, plan))) {
+        changes.add(
+            new PlanChange(
+                timeOf(change), shape, shapeClass, stores, change.path("reason").asText()));
       }
     }
     return changes;

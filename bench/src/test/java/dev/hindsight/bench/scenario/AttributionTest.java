@@ -35,7 +35,17 @@ class AttributionTest {
   }
 
   @Test
-  void soIsABurstInThePauseThoughTheTotalFalls() {
+  void aPlanThatKeepsFlippingMissesThoughItDidSoBeforeAndReadsNeitherStore() {
+    assertEquals(
+        1,
+        missed(
+            Stream.of(-80, -40, 20, 60).map(second -> change(second, "other", REVOKED)),
+            Stream.of(),
+            Stream.of()));
+  }
+
+  @Test
+  void aBurstInThePauseIsBlamedThoughTheTotalFalls() {
     assertEquals(
         1, missed(spread(-100, -10, 50, "paused"), spread(0, 2, 6, "paused"), Stream.of()));
   }
@@ -64,8 +74,8 @@ class AttributionTest {
 
     assertEquals(
         List.of(
-            new PlanChange(1000, "s", Set.of("a", "b"), "won"),
-            new PlanChange(2000, "s", Set.of("a", "b"), "lost")),
+            new PlanChange(1000, "s", "0", Set.of("a", "b"), "won"),
+            new PlanChange(2000, "s", "0", Set.of("a", "b"), "lost")),
         PlanChange.of("s", List.of(report, report)));
   }
 
@@ -89,6 +99,6 @@ class AttributionTest {
   }
 
   private static PlanChange change(double second, String store, String reason) {
-    return new PlanChange(Math.round(second * 1000), "shape", Set.of(store), reason);
+    return new PlanChange(Math.round(second * 1000), "shape", "0", Set.of(store), reason);
   }
 }

@@ -26,7 +26,9 @@ record LearningFaults(
     for (; seconds < LEARNING_SECONDS && !workload.hasLearnedForks(); seconds++) {
       Thread.sleep(Duration.ofSeconds(1));
     }
-    operator.log().accept(seconds < LEARNING_SECONDS ? "a plan is learned" : Episode.NOTHING_LEARNED);
+    operator
+        .log()
+        .accept(seconds < LEARNING_SECONDS ? "a plan is learned" : Episode.NOTHING_LEARNED);
     if (fault == Fault.SAMPLES_LOST || fault == Fault.SAMPLES_CUT) {
       loseHistory(fault == Fault.SAMPLES_CUT);
     }

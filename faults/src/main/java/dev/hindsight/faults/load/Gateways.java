@@ -61,7 +61,8 @@ public final class Gateways implements AutoCloseable {
   record Request(String method, String target, List<String> headers, String body) {
     /** Responses about the cluster itself name no version. */
     boolean isAboutData() {
-      return Stream.of("/tokens", "/queries", "/metrics", "/copies", "/stores", "/explain", "/shapes")
+      return Stream.of(
+              "/tokens", "/queries", "/metrics", "/copies", "/stores", "/explain", "/shapes")
           .noneMatch(target::startsWith);
     }
   }
@@ -153,7 +154,11 @@ public final class Gateways implements AutoCloseable {
   Text manage(int gateway, String method, String path, String json) throws InterruptedException {
     List<String> lines = new CopyOnWriteArrayList<>();
     Request request =
-        new Request(method, path.endsWith("&") ? path : path + "?", List.of("Content-Type", "application/json"), json);
+        new Request(
+            method,
+            path.endsWith("&") ? path : path + "?",
+            List.of("Content-Type", "application/json"),
+            json);
     return new Text(
         send(gateway, request, Exchange.DEADLINE_SECONDS, lines::add).exchange(),
         String.join("\n", lines));
@@ -172,7 +177,8 @@ public final class Gateways implements AutoCloseable {
   void forgetShape(String query) throws IOException, InterruptedException {
     for (int gateway : inUse) {
       String explain = "/explain?query=" + URLEncoder.encode(query, UTF_8) + "&";
-      String shape = JSON.readTree(manage(gateway, "GET", explain, "").body()).path("shape").asText();
+      String shape =
+          JSON.readTree(manage(gateway, "GET", explain, "").body()).path("shape").asText();
       manage(gateway, "POST", "/shapes/" + shape + "/forget", "");
     }
   }
