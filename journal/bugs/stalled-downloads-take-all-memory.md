@@ -1,9 +1,10 @@
-# One client's stalled downloads can take a gateway's whole account
+# One client's stalled downloads could take a gateway's whole account
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the fixes to memory.
-- **How it showed.** With some hundreds stalled, other clients' answers over 1 MiB get 429.
-- **Cause.** Each holds its buffers, and the account is not shared out by client.
-- **Fix.** Each was made to hold less (stalled-downloads-refuse-others). Sharing by client has not been tried.
-- **Test.** `GatewayMemoryTest.oneClientsHundredsOfStalledDownloadsRefuseNoOtherAnswer`, expected to fail
+- **How it showed.** With some hundreds stalled, other clients' answers over 1 MiB got 429.
+- **Cause.** Each holds its buffers, and the account was not shared out by client.
+- **Fix.** Long answers have two thirds of the account, and a client may hold twice what is left of that (`ClientShares`). Its next long answer is refused before it begins, or waits outside the lanes if it is too old for that. Closing stalled connections was considered and not built, since an answer that has begun must be carried through.
+- **Test.** `GatewayMemoryTest.oneClientsHundredsOfStalledDownloadsRefuseNoOtherAnswer`
+- **Cost.** One client gets two thirds as many downloads at once as it did, and at most 683 on a gateway.

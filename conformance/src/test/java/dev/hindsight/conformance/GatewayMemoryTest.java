@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.conformance.http.MockServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -13,7 +14,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No number of requests that are within every limit exhausts a gateway's heap. */
 class GatewayMemoryTest {
@@ -60,6 +60,10 @@ class GatewayMemoryTest {
 
   /** Sends a query, reads only as far as its status, and keeps the connection. */
   private void askAndStall(String query) throws IOException {
+    askAndStall(query, 1);
+  }
+
+  private void askAndStall(String query, int times) throws IOException {
     Socket socket = new Socket();
     sockets.add(socket);
     socket.setReceiveBufferSize(4096);
@@ -68,7 +72,7 @@ class GatewayMemoryTest {
     String head =
         "GET /sparql?query=%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
             .formatted(Endpoint.encode(query));
-    socket.getOutputStream().write(head.getBytes(US_ASCII));
+    socket.getOutputStream().write(head.repeat(times).getBytes(US_ASCII));
     String status = new String(socket.getInputStream().readNBytes(12), US_ASCII);
     assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
   }
@@ -88,7 +92,6 @@ class GatewayMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void oneClientsHundredsOfStalledDownloadsRefuseNoOtherAnswer() throws IOException {
     loadThings(100_000);
     for (int i = 0; i < 250; i++) {
@@ -96,6 +99,41 @@ class GatewayMemoryTest {
     }
     assertEquals(
         200, heaps.endpoint.query("SELECT * { ?s ?p ?o }", "timeout=20", Endpoint.TSV).status());
+  }
+
+  @Test
+  void oneClientsUnreadAnswersRefuseNoOtherAnswer() throws IOException {
+    String query = "SELECT * { ?s ?p ?o }";
+    heaps.load(900, i -> "<urn:s%d> <urn:p> \"%s\" .".formatted(i, "x".repeat(900)));
+    // Each connection asks for more than the system's own buffers take.
+    for (int i = 0; i < 400; i++) {
+      askAndStall(query, 8);
+    }
+
+    heaps.assertRows(900, heaps.select(query));
+  }
+
+  @Test
+  void longSolutionsOfAServiceAtOnceAreTakenOrRefused() throws Exception {
+    byte[] body =
+        "{\"results\": {\"bindings\": [{\"o\": {\"type\": \"literal\", \"value\": \"%s\"}}]}}"
+            .formatted("A".repeat(10_000_000))
+            .getBytes(US_ASCII);
+    try (MockServer site =
+        MockServer.start(
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+              }
+            })) {
+      heaps.cluster.command("set", "--allow-address", site.address());
+      String query =
+          "SELECT (STRLEN(?o) AS ?n) { SERVICE <%s> { ?s ?p ?o } }".formatted(site.address());
+      heaps.together(24, _ -> heaps.select(query)).forEach(reply -> heaps.assertRows(1, reply));
+
+      assertTrue(heaps.patiently(_ -> heaps.select(query)).text().contains("10000000"));
+    }
   }
 
   @Test

@@ -142,6 +142,10 @@ public final class Decoder {
     return new Decoder(array, position, end - position);
   }
 
+  public int remaining() {
+    return end - position;
+  }
+
   public boolean hasMore() {
     return position < end;
   }

@@ -60,6 +60,11 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     return charge(held.get()) > limitBytes() / 32;
   }
 
+  /** What it holds or has set aside. */
+  public long chargedBytes() {
+    return charge(held.get());
+  }
+
   private long charge(long total) {
     return Math.max(total, advanceBytes);
   }
@@ -85,6 +90,11 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
   @Override
   public void close() {
     kept.forEach(Holding::close);
+    expectNothing();
+  }
+
+  /** Gives up what was set aside and is not in use. */
+  public void expectNothing() {
     if (advanceBytes > 0) {
       root.book(held.get() - charge(held.get()));
       advanceBytes = 0;

@@ -14,11 +14,18 @@ public final class Spares<T> {
   @SuppressWarnings("ThreadLocalUsage") // Each instance is held in a static field.
   private final ThreadLocal<ArrayDeque<T>> kept = ThreadLocal.withInitial(ArrayDeque::new);
 
+  private final int mostKept;
   private final Supplier<T> maker;
   private final Predicate<T> recycler;
 
   /** The recycler empties a buffer, or returns false if it has grown too large to keep. */
   public Spares(Supplier<T> maker, Predicate<T> recycler) {
+    this(MAX_KEPT, maker, recycler);
+  }
+
+  /** For buffers so large that only a few may be kept, since no account is charged for them. */
+  public Spares(int mostKept, Supplier<T> maker, Predicate<T> recycler) {
+    this.mostKept = mostKept;
     this.maker = maker;
     this.recycler = recycler;
   }
@@ -31,7 +38,7 @@ public final class Spares<T> {
   /** The caller must not use the buffer again. */
   public void giveBack(T buffer) {
     ArrayDeque<T> own = kept.get();
-    if (own.size() < MAX_KEPT && recycler.test(buffer)) {
+    if (own.size() < mostKept && recycler.test(buffer)) {
       own.addLast(buffer);
     }
   }

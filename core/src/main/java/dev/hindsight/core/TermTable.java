@@ -6,6 +6,9 @@ import java.util.Arrays;
 public final class TermTable implements Terms {
   private static final int MAX_SPARE_BYTES = 128 << 10;
 
+  /** Just under a power of two, or with its header a large array would take twice its regions. */
+  private static final int FIRST_BYTES = 1000;
+
   /** With more, clearing takes long, and would keep much memory from other work. */
   private static final int MAX_CLEARED_TERMS = 1 << 18;
 
@@ -17,7 +20,7 @@ public final class TermTable implements Terms {
 
   public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
 
-  private byte[] arena = new byte[1024];
+  private byte[] arena = new byte[FIRST_BYTES];
   private int[] ends = new int[32];
   private long[] hashes = new long[32];
   private int[] buckets = new int[64];
@@ -104,7 +107,7 @@ public final class TermTable implements Terms {
   /** Forgets every term but the first {@code kept}. Their ids will be given out again. */
   public void truncate(int kept) {
     if (kept == 0 && (size > MAX_CLEARED_TERMS || arena.length > 2 * MAX_DOUBLED_BYTES)) {
-      arena = new byte[1024];
+      arena = new byte[FIRST_BYTES];
       ends = new int[32];
       hashes = new long[32];
       buckets = new int[64];

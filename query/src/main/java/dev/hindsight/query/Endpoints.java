@@ -2,6 +2,7 @@ package dev.hindsight.query;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.Map;
 public interface Endpoints {
   /** Refuses every address. */
   Endpoints NONE =
-      (endpoint, _, _) -> {
+      (endpoint, _, _, _) -> {
         throw new HindsightException(
             ErrorCode.ADDRESS_NOT_ALLOWED, "SERVICE may not reach <" + endpoint + ">");
       };
@@ -25,6 +26,6 @@ public interface Endpoints {
     void close();
   }
 
-  /** Sends a SELECT query. */
-  Solutions select(String endpoint, String query, Deadline deadline);
+  /** Sends a SELECT query. The account is charged for what is being read of the answer. */
+  Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account);
 }

@@ -1,12 +1,14 @@
 package dev.hindsight.rdf;
 
+import dev.hindsight.core.MemoryAccount;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 import org.apache.commons.compress.compressors.xz.XZUtils;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
+import org.tukaani.xz.ArrayCache;
+import org.tukaani.xz.XZInputStream;
 
 /** Streams that unpack all the members of a compressed file, and fail if it ends inside one. */
 public final class Compression {
@@ -17,18 +19,40 @@ public final class Compression {
 
   private Compression() {}
 
-  /** Undoes gzip, bzip2, xz or zstd if the first bytes are theirs, or else returns its input. */
-  static InputStream undone(InputStream buffered) throws IOException {
+  /** Charges the most that xz has held, so that a file does not lose its room between blocks. */
+  private static final class ChargedArrays extends ArrayCache {
+    private final MemoryAccount.Holding memory;
+    private long lentBytes;
+
+    ChargedArrays(MemoryAccount.Holding memory) {
+      this.memory = memory;
+    }
+
+    @Override
+    public byte[] getByteArray(int size, boolean zeroed) {
+      lentBytes += size;
+      memory.resizePatiently(Math.max(lentBytes, memory.bytes()));
+      return new byte[size];
+    }
+
+    @Override
+    public void putArray(byte[] array) {
+      lentBytes -= array.length;
+    }
+  }
+
+  /**
+   * Undoes gzip, bzip2, xz or zstd, if the first bytes are theirs. Otherwise it returns its input.
+   *
+   * @param window is charged the history that xz and zstd keep, whose size the file chooses
+   */
+  static InputStream undone(InputStream buffered, MemoryAccount.Holding window) throws IOException {
     byte[] start = RdfReader.peek(buffered, SIGNATURE_BYTES);
     if (XZUtils.matches(start, start.length)) {
-      return XZCompressorInputStream.builder()
-          .setInputStream(buffered)
-          .setDecompressConcatenated(true)
-          .setMemoryLimitKiB(WINDOW_KIB)
-          .get();
+      return new XZInputStream(buffered, WINDOW_KIB, true, new ChargedArrays(window));
     }
     if (ZstdUtils.matches(start, start.length)) {
-      return new ZstdFrames(buffered);
+      return new ZstdFrames(buffered, window);
     }
     if (GzipCompressorInputStream.matches(start, start.length)) {
       return gunzip(buffered);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,9 +18,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
-import org.apache.commons.compress.MemoryLimitException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
+import org.tukaani.xz.MemoryLimitException;
 
 /**
  * Reads RDF documents, plain or compressed.
@@ -76,7 +77,8 @@ public record RdfReader(
   private void readFile(InputStream buffered, Document given, List<? extends QuadSink> sinks)
       throws IOException {
     InputStream packed = CloseShieldInputStream.wrap(buffered);
-    try (InputStream unpacked = Compression.undone(packed)) {
+    try (MemoryAccount.Holding window = MemoryAccount.PROCESS.open();
+        InputStream unpacked = Compression.undone(packed, window)) {
       DeclaredCharset declared = new DeclaredCharset(unpacked, given.delivery().charset());
       InputStream plain = new BufferedInputStream(declared, BUFFER_BYTES);
       Document document =

@@ -1,7 +1,9 @@
 package dev.hindsight.rdf;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.hindsight.core.MemoryAccount;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,14 +13,23 @@ import java.nio.ByteBuffer;
 final class ZstdFrames extends InputStream {
   private static final int BUFFER_BYTES = 1 << 16;
 
+  private static final int MAGIC = 0x28B52FFD;
+  private static final int MOST_HEADER_BYTES = 18;
+  private static final int SINGLE_SEGMENT = 0x20;
+
+  /** The library refuses a frame that asks for more. */
+  private static final long MOST_WINDOW_BYTES = 128 << 20;
+
   private final InputStream input;
+  private final MemoryAccount.Holding window;
   private final ZstdDecompressCtx decoder = new ZstdDecompressCtx();
   private final ByteBuffer packed = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
   private final ByteBuffer plain = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
-  private boolean betweenFrames;
+  private boolean betweenFrames = true;
 
-  ZstdFrames(InputStream input) {
+  ZstdFrames(InputStream input, MemoryAccount.Holding window) {
     this.input = input;
+    this.window = window;
   }
 
   @Override
@@ -38,12 +49,15 @@ final class ZstdFrames extends InputStream {
 
   private boolean fill() throws IOException {
     while (!plain.hasRemaining()) {
-      if (!packed.hasRemaining()) {
-        packed.clear().put(input.readNBytes(BUFFER_BYTES)).flip();
+      if (packed.remaining() < (betweenFrames ? MOST_HEADER_BYTES : 1)) {
+        packed.compact().put(input.readNBytes(packed.remaining())).flip();
       }
       boolean ended = !packed.hasRemaining();
       if (ended && betweenFrames) {
         return false;
+      }
+      if (betweenFrames) {
+        window.resizePatiently(Math.max(window.bytes(), windowBytes()));
       }
       try {
         betweenFrames = decoder.decompressDirectByteBufferStream(plain.clear(), packed);
@@ -57,6 +71,20 @@ final class ZstdFrames extends InputStream {
       }
     }
     return true;
+  }
+
+  /** What the library will take outside the heap for the next frame (RFC 8878, 3.1.1.1). */
+  private long windowBytes() {
+    int start = packed.position();
+    if (packed.remaining() < 6 || packed.getInt(start) != MAGIC) {
+      return 0;
+    }
+    int descriptor = packed.get(start + 5) & 0xff;
+    long bytes =
+        (packed.get(start + 4) & SINGLE_SEGMENT) != 0
+            ? Zstd.getDirectByteBufferFrameContentSize(packed, start, packed.remaining())
+            : (8L + (descriptor & 7)) << (7 + (descriptor >> 3));
+    return Math.clamp(bytes, 0, MOST_WINDOW_BYTES);
   }
 
   @Override

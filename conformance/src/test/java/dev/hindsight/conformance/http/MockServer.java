@@ -7,8 +7,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /** Another site, on this machine. */
-record MockServer(HttpServer server) implements AutoCloseable {
-  static MockServer start(HttpHandler handler) throws IOException {
+public record MockServer(HttpServer server) implements AutoCloseable {
+  public static MockServer start(HttpHandler handler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", handler);
@@ -17,7 +17,7 @@ record MockServer(HttpServer server) implements AutoCloseable {
     return new MockServer(server);
   }
 
-  String address() {
+  public String address() {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
   }
 

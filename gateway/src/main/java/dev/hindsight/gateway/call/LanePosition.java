@@ -29,6 +29,7 @@ final class LanePosition implements Congestion {
     this.admission = admission;
     this.exchange = exchange;
     this.client = client;
+    exchange.recipient().is(client);
   }
 
   /** Takes a place or is refused, runs {@code placed}, and waits its turn. */
@@ -55,6 +56,9 @@ final class LanePosition implements Congestion {
 
   private void enter(Lane lane, long millis, Runnable placed) {
     timeoutMillis = millis;
+    if (light && mayRefuse()) {
+      exchange.recipient().checkRoom();
+    }
     ticket = ticketFor(lane, ageNanos());
     exchange.response().whenStalled(this::standAside);
     placed.run();

@@ -12,6 +12,7 @@ import dev.hindsight.copy.placement.ShapeDemand;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.forward.Forward.Outcome;
@@ -64,9 +65,13 @@ public final class Forwarder {
       return report;
     }
 
-    public void passRows(ResultSink sink) {
+    public void passRows(ResultSink sink, MemoryAccount account) {
       sink.served(Served.FORWARDED);
-      RowReader.read(rest, sink);
+      try (MemoryAccount.Holding packed = account.open();
+          MemoryAccount.Holding unpacked = account.open()) {
+        packed.resize(rest.remaining());
+        RowReader.read(rest, sink, unpacked);
+      }
     }
   }
 

@@ -8,6 +8,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.call.Backend;
@@ -89,6 +91,7 @@ public final class HolderService implements Network.Handler {
     private final long arrivalNanos;
     private final Forward.Kind kind;
     private final Forward forward;
+    private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
     private Lane.@Nullable Ticket ticket;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
@@ -120,7 +123,7 @@ public final class HolderService implements Network.Handler {
         return reply(Outcome.ANSWERED).number(version).bytes(report).toBytes();
       }
       Encoder packed = Encoder.SPARES.borrow();
-      RowWriter rows = new RowWriter(packed);
+      RowWriter rows = new RowWriter(packed, memory.hold());
       long usedBeforeNanos = Fiber.usedNanos();
       try {
         backend.runner().run(query, rows);
@@ -173,6 +176,7 @@ public final class HolderService implements Network.Handler {
     }
 
     void leave() {
+      memory.close();
       if (ticket != null) {
         ticket.leave();
       }

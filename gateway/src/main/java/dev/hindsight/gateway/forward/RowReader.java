@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.forward;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Spares;
 import dev.hindsight.core.Terms;
@@ -24,7 +25,8 @@ final class RowReader implements Terms {
 
   private RowReader() {}
 
-  static void read(Decoder in, ResultSink sink) {
+  /** The holding is charged the terms, which stay for as long as the sink waits for its client. */
+  static void read(Decoder in, ResultSink sink, MemoryAccount.Holding memory) {
     sink.plan(in.string(), in.oneOf(PlanSource.values()));
     RowReader reader = SPARES.borrow();
     while (in.hasMore()) {
@@ -36,6 +38,7 @@ final class RowReader implements Terms {
           column[row] = reader.readCell(in);
         }
       }
+      memory.resize(reader.text.length + (long) Integer.BYTES * count * columns.length);
       sink.rows(columns, count, reader);
     }
     SPARES.giveBack(reader);

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.forward;
 
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.PlanSource;
@@ -26,6 +27,9 @@ final class RowWriter implements ResultSink {
 
   private static final int MOST_REMEMBERED = 1024;
 
+  /** In a buffer that doubles, and in the reply. */
+  private static final int COPIES_OF_ROWS = 3;
+
   /** Ends a run whose answer is too long. Its plan is not to blame. */
   static final class TooLong extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -36,14 +40,16 @@ final class RowWriter implements ResultSink {
   }
 
   private final Encoder out;
+  private final MemoryAccount.Holding memory;
   private Slice term = new Slice();
   private Slice before = new Slice();
   private long bytes;
   private String plan = "";
   private PlanSource source = PlanSource.BASELINE;
 
-  RowWriter(Encoder empty) {
+  RowWriter(Encoder empty, MemoryAccount.Holding memory) {
     out = empty;
+    this.memory = memory;
   }
 
   @Override
@@ -101,6 +107,7 @@ final class RowWriter implements ResultSink {
     if (bytes > MAX_BYTES) {
       throw new TooLong();
     }
+    memory.resize(COPIES_OF_ROWS * (out.size() + more));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -57,6 +58,10 @@ final class ClientConnection extends ChannelDuplexHandler {
   private boolean handled;
   private boolean closing;
   private boolean draining;
+
+  /** Whether the last response still waits here. The next request then waits too. */
+  private boolean unread;
+
   private @Nullable CompletableFuture<Void> writable;
   private @Nullable Future<?> watch;
   private int quietMinutes;
@@ -75,7 +80,9 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void checkQuiet() {
     quietMinutes++;
     boolean stalled =
-        writable != null || (current != null && !current.body().hasArrived() && isReading());
+        writable != null
+            || unread
+            || (current != null && !current.body().hasArrived() && isReading());
     if (stalled ? quietMinutes > STALLED_MINUTES : current == null && quietMinutes > IDLE_MINUTES) {
       channel.close();
     }
@@ -99,7 +106,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   }
 
   private boolean canTake() {
-    return current == null ? channel.isWritable() || closing : !current.body().hasArrived();
+    return current == null ? !unread || closing : !current.body().hasArrived();
   }
 
   private void take(Object message) {
@@ -135,8 +142,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   /** What has arrived and is not yet read, and what is written and not yet sent. */
   private void chargeBuffers() {
     long bodyBytes = current == null ? 0 : current.body().waitingBytes();
-    long unsentBytes = channel.isActive() ? channel.bytesBeforeWritable() : 0;
-    if (!memory.buffers(pipelinedBytes + bodyBytes + unsentBytes)) {
+    if (!memory.buffers(pipelinedBytes + bodyBytes + unsentBytes())) {
       channel.close();
     }
   }
@@ -165,11 +171,34 @@ final class ClientConnection extends ChannelDuplexHandler {
       exchange.fail(HindsightException.of(failure));
     } finally {
       exchange.release();
+      watchUnread(exchange.recipient());
       handled = true;
       proceed();
       adjustReading();
     }
     return exchange;
+  }
+
+  private void watchUnread(Recipient recipient) {
+    long bytes = unsentBytes();
+    if (bytes > 0) {
+      unread = true;
+      quietMinutes = 0;
+      Runnable read = recipient.leavesUnread(bytes);
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(
+              _ -> {
+                read.run();
+                unread = false;
+                channel.eventLoop().execute(this::takePipelined);
+              });
+    }
+  }
+
+  private long unsentBytes() {
+    ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+    return outbound == null ? 0 : outbound.totalPendingWriteBytes();
   }
 
   private void takePipelined() {
@@ -266,9 +295,6 @@ final class ClientConnection extends ChannelDuplexHandler {
     chargeBuffers();
     if (channel.isWritable()) {
       wakeWriter();
-      if (!pipelined.isEmpty()) {
-        channel.eventLoop().execute(this::takePipelined);
-      }
     }
   }
 

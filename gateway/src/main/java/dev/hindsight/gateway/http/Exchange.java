@@ -58,6 +58,7 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final Response response;
+  private final Recipient recipient;
   private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
   private final MemoryAccount.Holding texts = memory.hold();
   private final long arrivalNanos = System.nanoTime();
@@ -82,6 +83,7 @@ public final class Exchange {
     }
     body = new RequestBody(connection);
     response = new Response(connection, request, memory);
+    recipient = new Recipient(connection);
   }
 
   /** RFC 9112 has a server accept a whole URL as the target, and prefer its host to the header. */
@@ -114,9 +116,14 @@ public final class Exchange {
     return memory;
   }
 
+  public Recipient recipient() {
+    return recipient;
+  }
+
   /** Names what frees the answer that begins now, and frees the one of an earlier attempt. */
   public void answerWith(Runnable release) {
     releaseAnswer.run();
+    recipient.endDownload();
     releaseAnswer = release;
   }
 

@@ -2,7 +2,9 @@ package dev.hindsight.gateway.outbound;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
@@ -31,9 +33,13 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
   private static final int PAGE_ROWS = 4096;
   private static final int PAGE_BYTES = 1 << 20;
 
+  /** A text is held in a parser's characters, as a string while that is made, and as a term. */
+  private static final int COPIES_OF_PAGE = 6;
+
   @Override
-  public Solutions select(String endpoint, String query, Deadline deadline) {
-    return new Answer(endpoint, "query=" + URLEncoder.encode(query, UTF_8), deadline);
+  public Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account) {
+    return new Answer(
+        endpoint, "query=" + URLEncoder.encode(query, UTF_8), deadline, account.open());
   }
 
   private record Opened(ResultReader rows, DeclaredCharset declared, Charset encoding) {}
@@ -43,13 +49,15 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
     private final String endpoint;
     private final String form;
     private final Deadline deadline;
+    private final MemoryAccount.Holding memory;
     private volatile @Nullable InputStream body;
     private volatile boolean closed;
     private @Nullable Opened opened;
     private boolean ended;
     private long pageBytes;
 
-    Answer(String endpoint, String form, Deadline deadline) {
+    Answer(String endpoint, String form, Deadline deadline, MemoryAccount.Holding memory) {
+      this.memory = memory;
       this.endpoint = endpoint;
       this.form = form;
       this.deadline = deadline;
@@ -112,6 +120,7 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
               if (pageBytes > Fetcher.MAX_BYTES) {
                 throw Fetcher.failed(endpoint, "one solution is over the limit of 64 MiB");
               }
+              charge();
             }
           };
       DeclaredCharset declared = new DeclaredCharset(counted, answer.charset());
@@ -123,10 +132,21 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
           text.encoding());
     }
 
+    /** The charge stays at that of the longest page, since parsers keep their buffers. */
+    private synchronized void charge() {
+      if (closed) {
+        throw new HindsightException(ErrorCode.CANCELLED, "the answer is no longer wanted");
+      }
+      memory.resize(Math.max(memory.bytes(), COPIES_OF_PAGE * pageBytes));
+    }
+
     /** It ends a read that a worker is blocked in. */
     @Override
     public void close() {
-      closed = true;
+      synchronized (this) {
+        closed = true;
+        memory.close();
+      }
       IOUtils.closeQuietly(body);
     }
   }

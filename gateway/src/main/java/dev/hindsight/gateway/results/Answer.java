@@ -131,6 +131,9 @@ public abstract sealed class Answer implements ResultSink
   final void wrote(Output out) {
     count++;
     if (out.grownBytes() > grownBytes) {
+      if (!exchange.memory().isAnswering()) {
+        exchange.recipient().checkRoom();
+      }
       grownBytes = out.grownBytes();
       buffers.resize(grownBytes + termBytes());
     }
@@ -157,10 +160,11 @@ public abstract sealed class Answer implements ResultSink
     if (isYoung && exchange.memory().isCrowdedOut()) {
       throw MemoryAccount.spent();
     }
-    exchange
-        .memory()
-        .beginAnswer(
-            roomBytes() + ROOM_PER_BUFFER_BYTE * Math.max(0, grownBytes - Output.MAX_SPARE_BYTES));
+    long room =
+        roomBytes() + ROOM_PER_BUFFER_BYTE * Math.max(0, grownBytes - Output.MAX_SPARE_BYTES);
+    // Its connection holds a copy of what is sent.
+    exchange.recipient().beginDownload(exchange.memory().chargedBytes() + room + grownBytes);
+    exchange.memory().beginAnswer(room);
   }
 
   private Response response() {

@@ -14,8 +14,11 @@ final class Output {
   private static final int FIRST_BYTES = 34 << 10;
 
   static final int MAX_SPARE_BYTES = FIRST_BYTES << 5;
+  private static final int MOST_SPARES = 6;
+
   static final Spares<Output> SPARES =
       new Spares<>(
+          MOST_SPARES,
           Output::new,
           spare -> {
             spare.clear();

@@ -97,7 +97,11 @@ public final class Router implements Consumer<Exchange> {
 
   private void dispatch(Route route, Exchange exchange) {
     switch (route) {
-      case CONSOLE -> ConsoleFiles.serve(exchange);
+      case CONSOLE -> {
+        exchange.recipient().is(exchange.client());
+        exchange.recipient().checkRoom();
+        ConsoleFiles.serve(exchange);
+      }
       case HEALTH -> {
         exchange.allow("GET", "HEAD");
         exchange.response().json(200, Map.of("status", "alive"));

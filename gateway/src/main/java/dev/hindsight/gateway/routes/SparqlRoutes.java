@@ -176,7 +176,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Forwarder.Reply forwarded = forwarder.run(call, text, parsed, dataset);
     if (forwarded != null) {
       label(call, forwarded.version());
-      forwarded.passRows(answer);
+      forwarded.passRows(answer, exchange.memory());
     } else {
       Query query = call.admit(parsed, dataset);
       label(call);

@@ -2,9 +2,11 @@ package dev.hindsight.gateway.forward;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
@@ -18,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RowsTest {
+  private final MemoryAccount.Holding memory = new MemoryAccount(1 << 30).open();
+
   private static final class Seen implements ResultSink {
     final List<Object> all = new ArrayList<>();
 
@@ -47,7 +51,7 @@ class RowsTest {
   void anyBatchesArriveAsTheyWere() {
     Random random = new Random(1);
     for (int run = 0; run < 200; run++) {
-      RowWriter writer = new RowWriter(new Encoder());
+      RowWriter writer = new RowWriter(new Encoder(), memory);
       Seen sent = new Seen();
       sent.plan("p", PlanSource.LEARNED);
       writer.plan("p", PlanSource.LEARNED);
@@ -71,9 +75,22 @@ class RowsTest {
         writer.rows(columns, count, terms);
       }
       Seen received = new Seen();
-      RowReader.read(new Decoder(writer.after(new Encoder())), received);
+      RowReader.read(new Decoder(writer.after(new Encoder())), received, memory);
       assertEquals(sent.all, received.all);
     }
+  }
+
+  @Test
+  void rowsAreChargedWhereTheyArePackedAndWhereTheyAreRead() {
+    TermTable terms = new TermTable();
+    int[][] columns = {{terms.intern(Term.string("x".repeat(1 << 20)))}};
+    RowWriter writer = new RowWriter(new Encoder(), memory);
+    writer.rows(columns, 1, terms);
+    assertTrue(memory.bytes() > 1 << 20);
+
+    memory.close();
+    RowReader.read(new Decoder(writer.after(new Encoder())), new Seen(), memory);
+    assertTrue(memory.bytes() > 1 << 20);
   }
 
   @Test
@@ -83,6 +100,6 @@ class RowsTest {
     int[] ids = IntStream.range(0, 60).map(at -> terms.intern(Term.string(start + at))).toArray();
     assertThrows(
         RowWriter.TooLong.class,
-        () -> new RowWriter(new Encoder()).rows(new int[][] {ids}, ids.length, terms));
+        () -> new RowWriter(new Encoder(), memory).rows(new int[][] {ids}, ids.length, terms));
   }
 }

@@ -286,7 +286,7 @@ final class RemoteService {
   private long ask(String query, Deadline deadline, Predicate<List<Map<String, Term>>> reader) {
     long rows = 0;
     try (Endpoints.Solutions answer =
-        run.federation().endpoints().select(address, prologue + query, deadline)) {
+        run.federation().endpoints().select(address, prologue + query, deadline, run.account())) {
       for (var page = answer.next(); !page.isEmpty(); page = answer.next()) {
         rows += page.size();
         if (!reader.test(page)) {

@@ -1,0 +1,54 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.MemoryAccount;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Shares out memory that clients hold for as long as they please, by reading slowly. Each may have
+ * twice what is left, so however many stall, the next finds room. For any thread.
+ */
+final class ClientShares {
+  /** Long answers that have begun. */
+  static final ClientShares DOWNLOADS =
+      new ClientShares(MemoryAccount.PROCESS.limitBytes() / 3 * 2);
+
+  /** Answers that have ended, and wait in their connections outside the heap. */
+  static final ClientShares UNREAD = new ClientShares(MemoryAccount.PROCESS.limitBytes() / 4);
+
+  private static final int HELD_PER_FREE = 2;
+
+  private final long poolBytes;
+  private final Map<Object, Long> byClient = new HashMap<>();
+  private volatile long totalBytes;
+
+  ClientShares(long poolBytes) {
+    this.poolBytes = poolBytes;
+  }
+
+  long poolBytes() {
+    return poolBytes;
+  }
+
+  /** A client that holds nothing has room, until so many have come that the pool is held twice. */
+  boolean hasRoom(Object client) {
+    long total = totalBytes;
+    long allowed = Math.max(0, HELD_PER_FREE * (poolBytes - total));
+    return total <= allowed || (total < 2 * poolBytes && heldBy(client) <= allowed);
+  }
+
+  private synchronized long heldBy(Object client) {
+    return byClient.getOrDefault(client, 0L);
+  }
+
+  /** Counts some bytes as a client's, and returns what ends that. */
+  Runnable hold(Object client, long bytes) {
+    change(client, bytes);
+    return () -> change(client, -bytes);
+  }
+
+  private synchronized void change(Object client, long bytes) {
+    totalBytes += bytes;
+    byClient.merge(client, bytes, (held, more) -> held + more == 0 ? null : held + more);
+  }
+}

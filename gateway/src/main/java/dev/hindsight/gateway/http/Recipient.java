@@ -1,0 +1,64 @@
+package dev.hindsight.gateway.http;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+
+/** Whoever reads one request's answer. Its other answers decide whether there is room for this. */
+public final class Recipient {
+  /** A download also keeps a cursor on replicas, which have only so many. */
+  private static final int MOST_DOWNLOADS = 1024;
+
+  /** The client has yet to read what it asked for before. */
+  public static final class Behind extends HindsightException {
+    private Behind() {
+      super(
+          ErrorCode.OVERLOADED,
+          "this client has too many answers that it has not finished reading");
+    }
+  }
+
+  private Object client;
+  private Runnable endDownload = () -> {};
+
+  Recipient(Object connection) {
+    client = connection;
+  }
+
+  /** Names the client. Until then it is known only by its connection. */
+  public void is(Object known) {
+    client = known;
+  }
+
+  /** Whether the client may have another answer, however long. */
+  public boolean hasRoom() {
+    return ClientShares.UNREAD.hasRoom(client) && ClientShares.DOWNLOADS.hasRoom(client);
+  }
+
+  /** Refuses a client that leaves too much unread. */
+  public void checkRoom() {
+    if (!ClientShares.UNREAD.hasRoom(client)) {
+      throw new Behind();
+    }
+  }
+
+  /** Refuses a long answer, or counts what it holds until the request ends. */
+  public void beginDownload(long bytes) {
+    if (!hasRoom()) {
+      throw new Behind();
+    }
+    endDownload();
+    endDownload =
+        ClientShares.DOWNLOADS.hold(
+            client, Math.max(bytes, ClientShares.DOWNLOADS.poolBytes() / MOST_DOWNLOADS));
+  }
+
+  void endDownload() {
+    endDownload.run();
+    endDownload = () -> {};
+  }
+
+  /** Counts the rest of an answer that has ended, and returns what to run once that has left. */
+  Runnable leavesUnread(long bytes) {
+    return ClientShares.UNREAD.hold(client, bytes);
+  }
+}
