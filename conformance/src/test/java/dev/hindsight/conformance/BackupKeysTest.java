@@ -1,0 +1,48 @@
+package dev.hindsight.conformance;
+
+import static dev.hindsight.conformance.Shell.succeeds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A write that is in a backup is not applied again after a restore. */
+class BackupKeysTest {
+
+  private static void write(TestCluster cluster, int number, String... stores) {
+    String quads =
+        Stream.of(stores)
+            .map(store -> "GRAPH <urn:store:%s> { <urn:w:%d> <urn:p> [] }".formatted(store, number))
+            .collect(Collectors.joining(" "));
+    new Endpoint(cluster.gateway())
+        .send(
+            "POST",
+            "/update",
+            ("INSERT DATA { " + quads + " }").getBytes(UTF_8),
+            "Content-Type",
+            "application/sparql-update",
+            "Idempotency-Key",
+            "w" + number)
+        .succeeded();
+  }
+
+  private static long quads(TestCluster cluster) {
+    return succeeds("export", "--url=" + cluster.gateway()).lines().count();
+  }
+
+  @Test
+  void aKeptBackupOfFormatThreeIsRestoredWithItsKeys() throws IOException {
+    try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      succeeds("restore", url, Path.of("src/test/old-backups/format-3"));
+      write(fresh, 7, "a", "b");
+      assertEquals(40, quads(fresh));
+      assertTrue(succeeds("stores", url).contains("urn:doc:"));
+    }
+  }
+}
