@@ -90,6 +90,15 @@ public final class Layout {
     return shardsByStore.get(store);
   }
 
+  /** The live shards that hold what a shard held: itself, unless it was split or dropped. */
+  public List<Shard> heirsOf(Shard shard) {
+    return shard.isDropped()
+        ? List.of()
+        : shardsOf(shard.store()).stream()
+            .filter(live -> live.fromKey() >= shard.fromKey() && live.toKey() <= shard.toKey())
+            .toList();
+  }
+
   /** The shard of a store that owns the subject with this {@code Term.hash}. */
   public Shard shardFor(int store, long subjectHash) {
     List<Shard> live = shardsByStore.get(store);

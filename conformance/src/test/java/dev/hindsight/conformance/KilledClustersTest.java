@@ -28,7 +28,7 @@ class KilledClustersTest {
       Endpoint gateway = new Endpoint(cluster.gateway());
       List<String[]> writes =
           Files.readAllLines(cluster.local().folder().resolve("writes.txt")).stream()
-              .map(line -> line.split(" "))
+              .map(line -> line.split(" ", 2))
               .toList();
       List<String> found = subjects(gateway, "a");
       assertEquals(found, subjects(gateway, "b"));
@@ -60,12 +60,13 @@ class KilledClustersTest {
 
   private static String repeat(Endpoint gateway, String number) {
     String text =
-        "INSERT DATA { GRAPH <urn:store:a> { <urn:w:%1$s> <urn:p> [] } GRAPH <urn:store:b> { <urn:w:%1$s> <urn:p> [] } }";
+        "INSERT DATA { GRAPH <urn:store:a> { <urn:w:%1$s> <urn:p> [] } GRAPH <urn:store:b> { <urn:w:%1$s> <urn:p> [] } }"
+            .formatted(number);
     return gateway
         .send(
             "POST",
             "/update",
-            text.formatted(number).getBytes(UTF_8),
+            text.getBytes(UTF_8),
             "Content-Type",
             "application/sparql-update",
             "Idempotency-Key",

@@ -45,7 +45,11 @@ public sealed interface Outcome {
   record Done() implements Outcome {}
 
   /** The command changed nothing, and no late copy of a refused commit will. */
-  record Refused(Reason reason, String message) implements Outcome {}
+  record Refused(Reason reason, String message) implements Outcome {
+    public static Refused invalid(String message) {
+      return new Refused(Reason.INVALID, message);
+    }
+  }
 
   /** The ordinals are sent: only append. */
   enum Reason {

@@ -35,8 +35,15 @@ public final class Waivers {
   }
 
   public static String explain(Store store) {
-    return ("store %1$s is unreachable: it was waived, and may hold writes that the ledger lacks;"
-            + " start its replicas, or run 'cluster drop-store %1$s' if it is gone")
-        .formatted(store.name());
+    return "store %s is unreachable: it was waived, and may hold writes that the ledger lacks; %s"
+        .formatted(store.name(), advice(store));
+  }
+
+  /** The default store cannot be dropped. */
+  static String advice(Store store) {
+    return store.id() == 0
+        ? "start its replicas, on empty folders if their data is gone"
+        : "start its replicas, or run 'cluster drop-store %s' if it is gone"
+            .formatted(store.name());
   }
 }

@@ -109,7 +109,9 @@ final class SplitWrite {
     for (long rest = clearedStores | write.emptiedStores(); rest != 0; rest &= rest - 1) {
       Store store = layout.store(Long.numberOfTrailingZeros(rest));
       if (layout.shardsOf(store.id()).isEmpty()) {
+        // Its names and prefixes stay reserved for it.
         record.relyOnDrop(store.id());
+        continue;
       }
       if ((stores.bulk() & store.mask()) != 0) {
         bulk(store.id());

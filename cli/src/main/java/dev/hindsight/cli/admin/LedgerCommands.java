@@ -88,8 +88,11 @@ final class LedgerCommands {
   static final class Resume extends ChangeCommand {
     @Override
     void change(Changer changer) {
-      awaitMembers(changer).override(Set.of());
-      System.out.println("The ledger has resumed.");
+      String state = awaitMembers(changer).override(Set.of());
+      System.out.println(
+          state.isEmpty()
+              ? "The ledger has resumed."
+              : "The members have resumed. The ledger is " + state + ".");
     }
   }
 

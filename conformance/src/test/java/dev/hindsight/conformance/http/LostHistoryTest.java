@@ -170,6 +170,33 @@ class LostHistoryTest {
   }
 
   @Test
+  void aRevocationThatOnlyAWaivedStoreNotedIsStillKnownToTheGateway() throws Exception {
+    Client.Reply made;
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateways(List.of("door"), null, 1 << 20).getFirst();
+      made =
+          client
+              .send("POST", "/tokens", "application/json", "{\"name\": \"ann\", \"read\": [\"a\"]}")
+              .ok();
+      saveLedger();
+      cluster.networks.isolate("a");
+      client.send("DELETE", "/tokens/ann").ok();
+    }
+    putLedgerBack();
+
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      LedgerAdmin admin = admin(cluster);
+      admin.override(Set.of("b"));
+      Client ann =
+          cluster
+              .unreadyGateway("door")
+              .with("Authorization", "Bearer " + made.json().path("token").asText());
+      assertEquals(503, ann.query(ALL).status());
+      SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+    }
+  }
+
+  @Test
   void aSettingThatNoStoreCouldNoteIsNotAcknowledged() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway();

@@ -108,6 +108,11 @@ final class SmallCluster implements AutoCloseable {
         new CopySettings(COPY_BYTES, Set.of()));
   }
 
+  /** Starts a gateway on the folder of an earlier one. */
+  Client unreadyGateway(String name) {
+    return start(name, List.of(name), null, Policy.NONE, new CopySettings(COPY_BYTES, Set.of()));
+  }
+
   /** Starts a gateway that may not copy one store, and returns once it is ready. */
   Client gatewayNotCopying(String store) {
     return gateways(

@@ -120,4 +120,18 @@ class StoreLifeTest extends OnSmallCluster {
       assertEquals(List.of("new,p,o,named"), gateway.quads());
     }
   }
+
+  @Test
+  void aDroppedStoreKeepsItsPrefixesThroughDropAll(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client gateway = own.gateway();
+      gateway.send("POST", "/claim?store=b&prefix=urn:patient:").ok();
+      own.ledger().amend(new LayoutChange.DropStore("b")).join();
+      gateway.update("DROP ALL").ok();
+
+      assertEquals(
+          "400 UNKNOWN_STORE",
+          gateway.update("INSERT DATA { GRAPH <urn:patient:1> { <urn:a> <urn:p> 1 } }").problem());
+    }
+  }
 }

@@ -23,6 +23,7 @@ public final class Callers {
   private final Tokens tokens;
   private final Policies policies;
   private final Users users;
+  private final AccessMark mark;
   private final @Nullable String rootHash;
   private final @Nullable RootRevocation rootRevocation;
 
@@ -36,6 +37,7 @@ public final class Callers {
     this.rootHash = rootHash;
     this.policies = policies;
     tokens = new Tokens(ledger, rootHash);
+    mark = new AccessMark(folder.resolve("access-mark"), ledger);
     users = new Users(ledger);
     rootRevocation =
         rootHash == null ? null : new RootRevocation(folder.resolve("revoked-root"), rootHash);
@@ -46,6 +48,7 @@ public final class Callers {
     if (rootRevocation != null && tokens.isRootRevoked(catalog)) {
       rootRevocation.note();
     }
+    mark.note(catalog);
   }
 
   public void keepSignOnKeysFresh() {
@@ -127,6 +130,7 @@ public final class Callers {
       return EVERYTHING;
     }
     Catalog catalog = snapshot.get();
+    mark.check(catalog);
     Provider.User user = caller.user();
     if (user != null) {
       SignOn signOn = signOnAt(catalog);

@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.NoMajority;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -43,6 +44,9 @@ public final class CommandSender {
 
   /** A command that has waited so long has the majority checked, which takes two seconds more. */
   private static final int DOUBT_TICKS = 30;
+
+  /** So long a command waits for a leader. One that is there, and slow, gets the whole limit. */
+  private static final int LEADERLESS_TICKS = 70;
 
   private static final int PROBE_TICKS = 50;
 
@@ -361,6 +365,18 @@ public final class CommandSender {
                 ErrorCode.LEDGER_UNREACHABLE,
                 "the ledger does not answer: " + search.lastFailure()));
       }
+    }
+    if (search.ticksSpent() >= LOST_TICKS) {
+      long lastTick = ticks + limitMillis / TICK_MILLIS - LEADERLESS_TICKS;
+      // A relay soon says by itself whether it has passed a command on.
+      byAge.stream()
+          .takeWhile(parcel -> parcel.lastTick <= lastTick)
+          .filter(parcel -> parcel.openAt.stream().noneMatch(CommandTarget::isRelay))
+          .toList()
+          .forEach(
+              parcel ->
+                  fail(
+                      parcel, new NoMajority("the ledger has no leader: " + search.lastFailure())));
     }
     byAge.removeIf(Parcel::isDone);
     queue.removeIf(Parcel::isDone);

@@ -11,6 +11,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
@@ -20,6 +21,7 @@ import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +40,7 @@ public final class LedgerAdmin {
   private static final long RESTORE_TIMEOUT_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
   private static final int POLLS = 600;
+  private static final int POLLS_FOR_STORES = 50;
 
   /** They travel in one message. Older ones come from a dossier. */
   private static final int MOST_KEYS = 100_000;
@@ -73,9 +76,12 @@ public final class LedgerAdmin {
    * must still confirm it.
    *
    * @param goneStores those that are not waited for: see {@link Waivers}
+   * @return the empty string if the ledger works. If none were named, it may instead say for which
+   *     stores the members are still waiting
    */
-  public void override(Set<String> goneStores) {
-    restart(requireStopped(List.of()), 0, new Command.Resume(newEra(), List.copyOf(goneStores)));
+  public String override(Set<String> goneStores) {
+    return restart(
+        requireStopped(List.of()), 0, new Command.Resume(newEra(), List.copyOf(goneStores)));
   }
 
   /** A mark for a rebuilt ledger, far past this version and all that the running members know. */
@@ -117,33 +123,34 @@ public final class LedgerAdmin {
   }
 
   /** The log gets a new name, so that a member that is absent cannot bring the old one back. */
-  private void restart(List<MemberStatus> running, long leastLogName, Command command) {
-    List<String> present =
-        running.stream()
-            .sorted(Comparator.comparing(MemberStatus::log).reversed())
-            .map(MemberStatus::name)
-            .toList();
-    long keptLog =
+  private String restart(List<MemberStatus> running, long leastLogName, Command command) {
+    List<MemberStatus> byLog =
+        running.stream().sorted(Comparator.comparing(MemberStatus::log).reversed()).toList();
+    List<String> present = byLog.stream().map(MemberStatus::name).toList();
+    Optional<MemberStatus> best =
         running.stream()
             .filter(member -> !member.log().equals(MemberStatus.LogEnd.EMPTY))
-            .mapToLong(MemberStatus::logName)
-            .max()
-            .orElse(0);
+            .max(Comparator.comparingLong(MemberStatus::logName).thenComparing(MemberStatus::log));
+    long keptLog = best.map(MemberStatus::logName).orElse(0L);
     long newLog =
         running.stream().map(MemberStatus::logName).reduce(leastLogName, Math::max)
             + ThreadLocalRandom.current().nextLong(2, Eras.GAP / 1000);
     // The lowest bit says which release began the log.
     newLog = (newLog & ~1) | (keptLog & 1);
-    byte[] request =
-        Codec.command(
-                LedgerRequest.OVERRIDE
-                    .begin()
-                    .list(present, Encoder::string)
-                    .fixed(keptLog)
-                    .fixed(newLog),
-                command)
-            .toBytes();
-    present.forEach(member -> Fiber.await(members.call(member, request, RESTORE_TIMEOUT_MILLIS)));
+    for (MemberStatus member : byLog) {
+      // Under one name, logs of different eras may have other entries at the same terms and
+      // indexes.
+      boolean kept = best.isEmpty() || member.era() == best.get().era();
+      Encoder request =
+          LedgerRequest.OVERRIDE
+              .begin()
+              .list(present, Encoder::string)
+              .fixed(kept ? keptLog : newLog)
+              .fixed(newLog);
+      Fiber.await(
+          members.call(
+              member.name(), Codec.command(request, command).toBytes(), RESTORE_TIMEOUT_MILLIS));
+    }
     List<MemberStatus> now = List.of();
     for (int poll = 0;
         poll < POLLS
@@ -153,7 +160,15 @@ public final class LedgerAdmin {
       Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
       now = members.statuses(present, false, CALL_TIMEOUT_MILLIS);
       if (isWorking(now)) {
-        return;
+        return "";
+      }
+      List<String> waits =
+          now.stream().filter(MemberStatus::awaitsStores).map(MemberStatus::state).toList();
+      if (poll >= POLLS_FOR_STORES
+          && waits.size() >= members.majority()
+          && command instanceof Command.Resume resume
+          && resume.waived().isEmpty()) {
+        return waits.getFirst();
       }
     }
     throw new HindsightException(

@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Testimony;
@@ -100,6 +101,7 @@ final class Member implements AutoCloseable {
   private final RaftVigil vigil;
   private final LeaseExpiry lease = new LeaseExpiry();
   private final RollCall rollCall;
+  private final long eraAtStart;
   private volatile boolean damaged;
   private volatile boolean trusted;
   private volatile boolean cutOff;
@@ -111,6 +113,7 @@ final class Member implements AutoCloseable {
   private volatile boolean lostCommits;
   private volatile @Nullable String refusal;
   private @Nullable CompletableFuture<Receipt> barrier;
+  private boolean missedColdStart;
   private long tickedNanos = System.nanoTime();
   private long ledNanos = System.nanoTime();
 
@@ -160,6 +163,7 @@ final class Member implements AutoCloseable {
     try {
       raft = server.getDivision(GROUP);
       requireNoGap();
+      eraAtStart = LoggedEra.of(raft.getRaftLog(), machine);
       folder.syncNames();
     } catch (IOException | RuntimeException failure) {
       server.close();
@@ -326,6 +330,7 @@ final class Member implements AutoCloseable {
         raft.getInfo().getCurrentTerm(),
         last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()),
         gate.logName(),
+        trusted ? Eras.of(machine.catalog()).current() : eraAtStart,
         machine.catalog().version(),
         state());
   }
@@ -348,7 +353,12 @@ final class Member implements AutoCloseable {
         return;
       }
     }
-    if (gate.hear(status(), kin(false), false)) {
+    List<MemberStatus> others = kin(false);
+    missedColdStart = gate.hasMissedColdStart(status(), others);
+    if (missedColdStart) {
+      return;
+    }
+    if (gate.hear(status(), others, false)) {
       gate.fence(status().term());
       gate.hear(status(), kin(true), true);
     }
@@ -398,13 +408,14 @@ final class Member implements AutoCloseable {
         .findAny();
   }
 
-  /** Whether an operator had the others go on without this member, whose log is of no more use. */
+  /** Whether the others began anew without this member, whose log is of no more use. */
   boolean isSuperseded() {
-    return (!trusted || cutOff)
-        && !status().log().equals(LogEnd.EMPTY)
-        && workingLog(members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS))
-            .filter(name -> name != gate.logName())
-            .isPresent();
+    return missedColdStart
+        || ((!trusted || cutOff)
+            && !status().log().equals(LogEnd.EMPTY)
+            && workingLog(members.statuses(members.others(), false, PROBE_TIMEOUT_MILLIS))
+                .filter(name -> name != gate.logName())
+                .isPresent());
   }
 
   private CompletableFuture<Receipt> deliver(Command command) {

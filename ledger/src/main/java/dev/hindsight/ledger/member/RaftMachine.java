@@ -155,9 +155,7 @@ final class RaftMachine extends BaseStateMachine {
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     syncNamesIfLeading(transaction);
     LogEntryProto entry = transaction.getLogEntry();
-    List<Command> commands =
-        new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
-            .list(Codec::command);
+    List<Command> commands = commandsOf(entry);
     Encoder reply = new Encoder().number(catalog.version()).number(commands.size());
     for (Command command : commands) {
       reply.bytes(Codec.outcome(new Encoder(32), execute(command)).toBytes());
@@ -166,6 +164,11 @@ final class RaftMachine extends BaseStateMachine {
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(UnsafeByteOperations.unsafeWrap(reply.toBytes())));
+  }
+
+  static List<Command> commandsOf(LogEntryProto entry) {
+    return new Decoder(entry.getStateMachineLogEntry().getLogData().toByteArray())
+        .list(Codec::command);
   }
 
   /** A leader counts its own log towards a commit. Followers sync before they acknowledge. */

@@ -115,6 +115,22 @@ final class StartGate {
     return false;
   }
 
+  /**
+   * Whether a majority has had a cold start without this member, as four of five can. If they had
+   * been wiped or put back, they have used its terms and indexes for other entries, which Raft
+   * cannot tell.
+   */
+  synchronized boolean hasMissedColdStart(MemberStatus self, List<MemberStatus> others) {
+    int majority = memberCount / 2 + 1;
+    List<Long> eras = others.stream().filter(MemberStatus::trusted).map(MemberStatus::era).toList();
+    return stage == Stage.SHUT
+        && overrideWaitsFor == null
+        && memberCount > majority + 1
+        && !self.log().equals(LogEnd.EMPTY)
+        && eras.size() >= majority
+        && !eras.contains(self.era());
+  }
+
   /** Entry 0 may be a first leader's own; there is no entry 1 until a majority has had entry 0. */
   private static boolean hasLostItsLog(MemberStatus member, LogEnd best) {
     return member.damaged() || (member.log().equals(LogEnd.EMPTY) && best.index() > 0);

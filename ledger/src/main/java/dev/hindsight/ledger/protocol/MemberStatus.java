@@ -12,6 +12,7 @@ import dev.hindsight.core.Encoder;
  * @param damaged whether it set its folder aside and has not caught up since
  * @param leader whom it takes for the leader, or the empty string
  * @param logName the Raft history that its log belongs to
+ * @param era the {@linkplain Eras era} in which its log ends
  * @param version the last that it has applied
  * @param state in words, for an operator
  */
@@ -25,6 +26,7 @@ public record MemberStatus(
     long term,
     LogEnd log,
     long logName,
+    long era,
     long version,
     String state) {
   /** How a state begins if the ledger has refused an operator's command. */
@@ -40,11 +42,17 @@ public record MemberStatus(
     }
   }
 
+  /** Whether it has caught up, and needs only the answers of some store's replicas. */
+  public boolean awaitsStores() {
+    return trusted && state.startsWith("waiting for store ");
+  }
+
   /** To a member of another Raft history, this one has lost its log. */
   public MemberStatus seenFrom(long otherLogName) {
     return otherLogName == logName
         ? this
-        : new MemberStatus(name, life, false, false, true, "", 0, LogEnd.EMPTY, logName, 0, state);
+        : new MemberStatus(
+            name, life, false, false, true, "", 0, LogEnd.EMPTY, logName, 0, 0, state);
   }
 
   public byte[] toBytes() {
@@ -59,6 +67,7 @@ public record MemberStatus(
         .number(log.term)
         .signed(log.index)
         .fixed(logName)
+        .fixed(era)
         .number(version)
         .string(state)
         .toBytes();
@@ -74,6 +83,7 @@ public record MemberStatus(
         in.string(),
         in.number(),
         new LogEnd(in.number(), in.signed()),
+        in.fixed(),
         in.fixed(),
         in.number(),
         in.string());

@@ -185,12 +185,12 @@ final class CommandSenderTest {
   }
 
   @Test
-  void withNoLeaderACommandCertainlyHasNoEffect() {
+  void withNoLeaderACommandFailsInAboutFourSecondsAndHasNoEffect() {
     for (int relays : List.of(0, 1, 6)) {
       Traffic traffic = new Traffic(1, 1, relays);
       traffic.world.leaders.clear();
       traffic.run(1, 1);
-      traffic.world.run(7_000);
+      traffic.world.run(relays == 0 ? 4_000 : 7_000);
 
       assertEquals(
           ErrorCode.LEDGER_UNREACHABLE,

@@ -19,8 +19,10 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -262,6 +266,79 @@ class LedgerFaultsTest {
     ledger.stop(ledger.leader());
     ledger.write(1);
     assertEquals(3, ledger.written());
+  }
+
+  /** The four go on under the log's old name, with terms and indexes that the fifth has used. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 3, false",
+    "true, 30, false",
+    "false, 3, false",
+    "false, 30, false",
+    "true, 3, true",
+    "false, 30, true"
+  })
+  void aFifthMemberDoesNotMixItsLogWithOneThatFourBeganWithoutIt(
+      boolean wiped, int lost, boolean rebuilt) throws IOException {
+    ledger = new TestLedger(root, 5);
+    List<String> four = ledger.names.subList(0, 4);
+    ledger.names.forEach(ledger::stop);
+    for (String name : four) {
+      ledger.copy(name, name + "-old");
+    }
+    ledger.names.forEach(ledger::start);
+    ledger.awaitReady();
+    ledger.write(lost);
+    ledger.names.forEach(ledger::stop);
+    for (String name : four) {
+      if (wiped) {
+        ledger.wipe(name);
+      } else {
+        ledger.copy(name + "-old", name);
+      }
+    }
+    four.forEach(ledger::start);
+    ledger.awaitReady();
+    LedgerClient fresh = RemoteLedger.connect(ledger.networks.start("fresh"), four);
+    for (int i = 0; i < 10; i++) {
+      Fiber.await(fresh.amend(new Change.Setting("new " + i, "set")));
+    }
+    if (rebuilt) {
+      fresh.submit(new Command.Objection("a", new Testimony(0, new Mark(1, 500)))).join();
+      ledger.networks.isolate("l4");
+    }
+    ledger.start("l4");
+    if (rebuilt) {
+      ledger.networks.heal();
+      TestLedger.await(() -> ledger.admin.statuses().size() == 5);
+      rebuild(0);
+    }
+    ledger.awaitReady();
+
+    Set<Map<String, String>> states = new HashSet<>();
+    long version = ledger.read().version();
+    for (String name : ledger.names) {
+      LedgerClient one = RemoteLedger.connect(ledger.networks.start("of " + name), List.of(name));
+      states.add(Fiber.await(one.snapshot()).settings());
+      assertEquals(version, one.latest().version());
+    }
+    assertEquals(1, states.size(), states.toString());
+  }
+
+  @Test
+  void anOverrideIsDoneOnceOnlyStoresAreWaitedFor() {
+    ledger = new TestLedger(root, 3);
+    ledger.write(2);
+    ledger.names.forEach(ledger::stop);
+    ledger.replicasAnswer = false;
+    List.of("l0", "l1").forEach(ledger::start);
+    TestLedger.await(() -> ledger.admin.statuses().size() == 2);
+
+    ledger.admin.override(Set.of());
+    ledger.awaitState("l0", "store drugs");
+    ledger.replicasAnswer = true;
+    ledger.awaitReady();
+    assertEquals(2, ledger.written());
   }
 
   @ParameterizedTest

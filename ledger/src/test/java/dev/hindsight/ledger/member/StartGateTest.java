@@ -16,11 +16,11 @@ class StartGateTest {
   private static final LogEnd BEST = new LogEnd(3, 40);
 
   private static MemberStatus suspect(long term, LogEnd log) {
-    return new MemberStatus("m", 1, false, false, false, "", term, log, 0, 0, "");
+    return new MemberStatus("m", 1, false, false, false, "", term, log, 0, 0, 0, "");
   }
 
   private static MemberStatus trusted(long term) {
-    return new MemberStatus("m", 1, true, true, false, "", term, BEST, 0, 0, "");
+    return new MemberStatus("m", 1, true, true, false, "", term, BEST, 0, 0, 0, "");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -41,6 +42,8 @@ public final class TestLedger implements AutoCloseable {
   final Set<String> full = ConcurrentHashMap.newKeySet();
 
   final AtomicLong roomChecks = new AtomicLong();
+
+  volatile boolean replicasAnswer = true;
 
   private final Path root;
   private final int entriesPerSnapshot;
@@ -77,7 +80,10 @@ public final class TestLedger implements AutoCloseable {
             names,
             networks.start(name),
             Writes.LAYOUT,
-            Writes.EMPTY_REPLICAS,
+            (node, fact) ->
+                replicasAnswer
+                    ? Writes.EMPTY_REPLICAS.ask(node, fact)
+                    : CompletableFuture.failedFuture(new IOException("down")),
             Courier.NONE,
             entriesPerSnapshot,
             _ -> {
@@ -163,9 +169,11 @@ public final class TestLedger implements AutoCloseable {
     return catalog.version() - (Eras.of(catalog).count() - 1);
   }
 
-  /** How many settings of {@link #write} a new client finds. */
+  /** How many settings a new client finds, besides the one that holds the eras. */
   public long written() {
-    return read().settings().values().stream().filter("set"::equals).count();
+    Catalog catalog = read();
+    String eras = Eras.of(catalog).asSetting().key();
+    return catalog.settings().keySet().stream().filter(key -> !key.equals(eras)).count();
   }
 
   /** As a client that has never seen the ledger finds it. */

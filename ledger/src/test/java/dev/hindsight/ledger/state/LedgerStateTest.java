@@ -5,6 +5,7 @@ import static dev.hindsight.ledger.Writes.insert;
 import static dev.hindsight.ledger.Writes.iri;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -32,6 +33,7 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import java.util.ArrayList;
@@ -101,6 +103,26 @@ class LedgerStateTest {
         List.of(new Link(1, 0, first.record().id()), new Link(3, 1, second.id())),
         state.commits(0, 0).links());
     assertEquals(List.of(new Link(3, 0, second.id())), state.commits(1, 0).links());
+  }
+
+  @Test
+  void aRepeatOfAKeyAsksTheHeirsOfASplitShard() {
+    state.execute(
+        new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "key"));
+    assertCommitted(amend(new LayoutChange.SplitShard(0)));
+    assertEquals(new Outcome.Duplicate(1, List.of(2, 3)), state.execute(new Command.Recall("key")));
+
+    for (int heir : List.of(2, 3)) {
+      Writes.incarnateAll(state::execute, heir)
+          .forEach(holder -> state.execute(new Command.Applied(holder, 1)));
+    }
+    assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
+  }
+
+  @Test
+  void aWaiverAdvisesNoCommandThatTheDefaultStoreRefuses() {
+    assertFalse(Waivers.explain(LAYOUT.store(0)).contains("drop-store"));
+    assertTrue(Waivers.explain(LAYOUT.store(1)).contains("drop-store genes"));
   }
 
   @Test

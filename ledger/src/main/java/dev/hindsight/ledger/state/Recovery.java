@@ -1,0 +1,231 @@
+package dev.hindsight.ledger.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Outcome.Refused;
+import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.Waivers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** How the ledger goes on when commits may have been lost: eras, objections, waivers, rebuilds. */
+final class Recovery {
+
+  private static final Outcome DONE = new Outcome.Done();
+
+  private final Books books;
+  RestoreParts restoreParts = new RestoreParts();
+  long lastRestoreNonce;
+
+  /** The node that has shown that commits were lost, or the empty string. */
+  String objector = "";
+
+  long objectedThrough;
+
+  Recovery(Books books) {
+    this.books = books;
+  }
+
+  /** The first era takes no version: nobody follows a ledger that has none. */
+  Outcome begin(long era) {
+    Eras eras = Eras.of(books.catalog);
+    if (eras.lists(era)) {
+      return DONE;
+    }
+    Change.Setting begun = eras.then(era, books.catalog.version()).asSetting();
+    Catalog before = books.catalog;
+    books.catalog =
+        eras.isEmpty()
+            ? books.catalog.apply(begun).skippedTo(books.catalog.version(), Map.of())
+            : books.catalog.apply(begun);
+    books.facts.weigh(begun, before, books.catalog);
+    return DONE;
+  }
+
+  Outcome object(String node, Testimony testimony) {
+    if (books.standing().lacks(testimony)) {
+      objector = objector.isEmpty() ? node : objector;
+      objectedThrough = Math.max(objectedThrough, testimony.furthest());
+    }
+    return DONE;
+  }
+
+  Outcome resume(Command.Resume resume) {
+    Eras eras = Eras.of(books.catalog);
+    if (!eras.lists(resume.era())) {
+      renew(
+          eras.then(resume.era(), books.catalog.version()),
+          books.catalog.version() + Eras.GAP,
+          resume.waived());
+    }
+    return DONE;
+  }
+
+  /**
+   * Skips to a version in a new era. A waived shard is given that version as its last commit, which
+   * no replica, copy or cache can have.
+   */
+  private void renew(Eras eras, long version, List<String> waivedStores) {
+    books.catalog = books.catalog.apply(eras.asSetting());
+    for (Store store : books.catalog.layout().liveStores()) {
+      if (waivedStores.contains(store.name())) {
+        books.catalog = books.catalog.apply(Waivers.setting(books.catalog, store.id(), true));
+      }
+    }
+    books.waived = Waivers.in(books.catalog);
+    Map<Integer, Long> unknown = new HashMap<>();
+    for (Shard shard : books.catalog.layout().shards()) {
+      if (books.isWaived(shard)) {
+        books.shards.get(shard.id()).keepOnly(List.of());
+        unknown.put(shard.id(), version);
+      } else if (!shard.retired()) {
+        books.shards.get(shard.id()).skipThrough(version - 1);
+      }
+    }
+    skipTo(version, unknown);
+    books.facts = new Facts(version);
+  }
+
+  private void skipTo(long version, Map<Integer, Long> lastCommits) {
+    books.catalog = books.catalog.skippedTo(version, lastCommits);
+    // Incarnations rise far more slowly than versions skip, even if every member was lost.
+    books.shards.lastIncarnation = Math.max(books.shards.lastIncarnation + Eras.GAP, version);
+    books.settled.raiseFloor(version);
+    books.recent.changeEverything(version);
+  }
+
+  Outcome readmit(int store) {
+    if ((books.waived >>> store & 1) != 0) {
+      Map<Integer, Long> lastCommits =
+          books.catalog.layout().shards().stream()
+              .filter(shard -> shard.store() == store && !shard.isDropped())
+              .collect(
+                  Collectors.toMap(Shard::id, shard -> books.shards.get(shard.id()).lastCommit()));
+      books.catalog = books.catalog.apply(Waivers.setting(books.catalog, store, false));
+      books.catalog = books.catalog.skippedTo(books.catalog.version(), lastCommits);
+      books.waived = Waivers.in(books.catalog);
+    }
+    return DONE;
+  }
+
+  Outcome restore(Command.RestorePart part) {
+    if (part.nonce() == lastRestoreNonce) {
+      return DONE;
+    }
+    if (!restoreParts.add(part)) {
+      return Refused.invalid("another rebuild is under way");
+    }
+    return part.last() ? restore(restoreParts.whole()) : DONE;
+  }
+
+  Outcome restore(Command.Restore restore) {
+    if (restore.nonce() == lastRestoreNonce) {
+      return DONE;
+    }
+    Layout layout =
+        restore.layout().epoch() > books.catalog.layout().epoch()
+            ? restore.layout()
+            : books.catalog.layout();
+    if (!WriteRules.isWellFormed(restore.contents(), layout)
+        || layout.shards().size() < books.shards.all.size()
+        || restore.contents().shards().length > 0
+        || restore.tails().stream().anyMatch(tail -> tail.shard() >= layout.shards().size())) {
+      return Refused.invalid("the replicas name a shard or store that the ledger lacks");
+    }
+    Map<Integer, Long> dropsKnown = Dossier.dropsIn(books.catalog);
+    try {
+      books.catalog = books.catalog.relaid(layout).apply(recounting(restore.contents()));
+    } catch (HindsightException conflict) {
+      return Refused.invalid(conflict.getMessage());
+    }
+    if (!restore.settings().isEmpty()) {
+      books.catalog = books.catalog.withOnly(restore.settings());
+    }
+    books.followLayout();
+    Map<Integer, Long> lastCommits = new HashMap<>();
+    for (Command.Tail tail : restore.tails()) {
+      ShardHistory history = books.shards.get(tail.shard());
+      history.extend(tail);
+      history.keepOnly(List.of());
+      lastCommits.put(tail.shard(), history.lastCommit());
+    }
+    long highest =
+        books.shards.all.stream()
+            .map(ShardHistory::lastCommit)
+            .reduce(books.catalog.version() - 1, Math::max);
+    Command.Renewal renewal = restore.renewal();
+    if (renewal == null) {
+      skipTo(highest + Eras.GAP, lastCommits);
+    } else {
+      renew(renewal, Math.max(highest, objectedThrough) + Eras.GAP, dropsKnown);
+    }
+    lastRestoreNonce = restore.nonce();
+    restoreParts.clear();
+    if (renewal != null) {
+      books.settled.remember(renewal.keys(), version -> version);
+    }
+    restore.keys().forEach(used -> books.settled.used(used.key(), used.version()));
+    return DONE;
+  }
+
+  /** Layout epochs skip too, so that no layout of another history passes for a newer one. */
+  private void renew(Command.Renewal renewal, long leastVersion, Map<Integer, Long> dropsKnown) {
+    long version = Math.max(leastVersion, renewal.mark().version());
+    Map<Integer, Long> lastCommits = new HashMap<>();
+    for (Shard shard : books.catalog.layout().shards()) {
+      int id = shard.id();
+      lastCommits.put(
+          id,
+          shard.isDropped()
+              ? renewal.drops().getOrDefault(id, dropsKnown.getOrDefault(id, version))
+              : books.shards.get(id).lastCommit());
+    }
+    books.catalog =
+        books
+            .catalog
+            .relaid(books.catalog.layout().inEpoch(version))
+            .skippedTo(books.catalog.version(), lastCommits);
+    for (Store store : books.catalog.layout().liveStores()) {
+      books.catalog = books.catalog.apply(Waivers.setting(books.catalog, store.id(), false));
+    }
+    objector = "";
+    renew(Eras.anew(renewal.mark().era(), version - 1), version, renewal.waived());
+  }
+
+  /** The replicas' counts take the place of the catalog's, which keeps what it knows of degrees. */
+  private CommitRecord recounting(CommitRecord contents) {
+    List<CommitRecord.Effect> effects = new ArrayList<>();
+    for (CommitRecord.Effect effect : contents.effects()) {
+      long counted = requireNonNullElse(effect.loaded(), Counts.NONE).triples();
+      long known = books.catalog.counts(effect.store(), effect.predicate()).triples();
+      effects.add(
+          counted == 0
+              ? effect
+              : new CommitRecord.Effect(
+                  effect.store(),
+                  effect.predicate(),
+                  effect.subjects(),
+                  effect.objects(),
+                  counted - known,
+                  Counts.NONE,
+                  null));
+    }
+    return new CommitRecord(
+        contents.id(), contents.shards(), contents.graphs(), effects, contents.wholeStores());
+  }
+}

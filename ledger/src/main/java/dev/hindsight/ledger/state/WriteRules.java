@@ -1,0 +1,269 @@
+package dev.hindsight.ledger.state;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Outcome.Reason;
+import dev.hindsight.ledger.Outcome.Refused;
+import dev.hindsight.ledger.Waivers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which writes, and which changes of the layout and the settings, get a version. Where a
+ * method takes a format, it judges as the release of that format did.
+ */
+final class WriteRules {
+
+  static final int MAX_SETTINGS = 32_768;
+  static final int MAX_SETTING_CHARACTERS = 16_384;
+  private static final int MAX_UNAPPLIED_COMMITS = 200_000;
+
+  private final Books books;
+
+  WriteRules(Books books) {
+    this.books = books;
+  }
+
+  Outcome once(WriteId id, Supplier<Outcome> firstTime) {
+    Outcome earlier = books.settled.outcome(id);
+    if (earlier != null) {
+      return earlier;
+    }
+    return id.begin() > books.catalog.version()
+        ? new Refused(Reason.EXPIRED, "the ledger has lost the version that the write began at")
+        : firstTime.get();
+  }
+
+  @Nullable Outcome recall(String key) {
+    Outcome earlier = books.settled.outcome(key);
+    return earlier instanceof Outcome.Duplicate(long version, _)
+        ? new Outcome.Duplicate(version, books.shards.unconfirmed(books.catalog.layout(), version))
+        : earlier;
+  }
+
+  Outcome commit(Command.Commit commit, long mostContentBytes) {
+    CommitRecord record = commit.record();
+    Outcome earlier = recall(commit.idempotencyKey());
+    if (earlier != null) {
+      return earlier;
+    }
+    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)) {
+      return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
+    }
+    if (books.catalog.hasWithdrawn(record)) {
+      return new Refused(Reason.GRAPH_HOME, "a store of the write has just been emptied");
+    }
+    if (!isWellFormed(record, books.catalog.layout())
+        || commit.epoch() > books.catalog.layout().epoch()) {
+      return Refused.invalid("the commit names a shard, store or epoch that does not exist");
+    }
+    List<List<Long>> holders = new ArrayList<>();
+    for (int id : record.shards()) {
+      Shard shard = books.catalog.layout().shard(id);
+      if (shard.retired() || shard.epoch() > commit.epoch()) {
+        return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
+      }
+      if (books.isWaived(shard)) {
+        return abort(record.id(), waiver(Reason.NOT_SETTLED, shard));
+      }
+      holders.add(currentHolders(shard, commit.holders()));
+      if (!commit.isUnstaged() && holders.getLast().size() < shard.majority()) {
+        return new Refused(
+            Reason.STALE_HOLDERS, "no majority of " + describe(shard) + " holds the write");
+      }
+      if (books.shards.get(id).size() >= MAX_UNAPPLIED_COMMITS
+          || (commit.isUnstaged() && !books.shards.unstaged.hasRoom(id))) {
+        return abort(
+            record.id(),
+            new Refused(Reason.NOT_SETTLED, describe(shard) + " is far behind in applying writes"));
+      }
+    }
+    ReadSet reads = commit.reads();
+    if (reads != null && books.recent.changed(reads)) {
+      return new Refused(Reason.READ_CHANGED, "what the update read has changed");
+    }
+    Catalog next;
+    try {
+      next = books.catalog.apply(record);
+    } catch (HindsightException conflict) {
+      return new Refused(Reason.GRAPH_HOME, conflict.getMessage());
+    }
+    if (next.homes().listed().size()
+        > Math.max(GraphHomes.MAX_LISTED, books.catalog.homes().listed().size())) {
+      return abort(
+          record.id(),
+          Refused.invalid(
+              "a cluster has at most %,d graphs whose names share no prefix"
+                  .formatted(GraphHomes.MAX_LISTED)));
+    }
+    if (next.contentBytes() > Math.max(mostContentBytes, books.catalog.contentBytes())) {
+      return abort(
+          record.id(),
+          Refused.invalid(
+              "the names of a cluster's graphs and predicates, with their statistics, take at most "
+                  + (mostContentBytes >> 20)
+                  + " MiB"));
+    }
+    if (books.waived != 0
+        && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
+      // It may be the home of a graph that seems to have none.
+      return new Refused(
+          Reason.NOT_SETTLED,
+          Waivers.explain(books.catalog.layout().store(Long.numberOfTrailingZeros(books.waived))));
+    }
+    books.facts.weigh(record, books.catalog, next);
+    advanceTo(next);
+    long version = books.catalog.version();
+    List<Long> previous = new ArrayList<>();
+    for (int i = 0; i < record.shards().length; i++) {
+      previous.add(
+          books.shards.get(record.shards()[i]).append(version, record.id(), holders.get(i)));
+      if (commit.isUnstaged()) {
+        books.shards.unstaged.add(
+            books.catalog.layout().shard(record.shards()[i]), version, record);
+      }
+    }
+    books.recent.add(version, record);
+    if (record.shards().length == 0 && !commit.idempotencyKey().isEmpty()) {
+      books.facts.keyed(version);
+    }
+    books.settled.committed(record.id(), commit.idempotencyKey(), version);
+    return new Outcome.Committed(version, previous);
+  }
+
+  /**
+   * A refused write's batches are discarded, so no late copy of it may commit, even if the reason
+   * has passed. Stale holders never become current, and the id may come again with others.
+   */
+  Outcome settle(Command.Commit commit, Outcome outcome, int format) {
+    return format >= 4
+            && outcome instanceof Refused refused
+            && refused.reason() != Reason.STALE_HOLDERS
+        ? abort(commit.record().id(), refused)
+        : outcome;
+  }
+
+  private List<Long> currentHolders(Shard shard, List<Command.Holder> claimed) {
+    List<Long> incarnations = new ArrayList<>(shard.voters().size());
+    for (Command.Holder holder : claimed) {
+      if (holder.shard() == shard.id()
+          && shard.voters().contains(holder.node())
+          && books.shards.get(shard.id()).isCurrent(holder)
+          && !incarnations.contains(holder.incarnation())) {
+        incarnations.add(holder.incarnation());
+      }
+    }
+    return incarnations;
+  }
+
+  static boolean isWellFormed(CommitRecord record, Layout layout) {
+    int before = -1;
+    for (int shard : record.shards()) {
+      if (shard <= before || shard >= layout.shards().size()) {
+        return false;
+      }
+      before = shard;
+    }
+    int stores = layout.stores().size();
+    return record.graphs().stream().allMatch(home -> home.store() < stores)
+        && record.effects().stream().allMatch(effect -> effect.store() < stores);
+  }
+
+  /** For refusals that might not hold for a late copy of the command. */
+  Outcome abort(WriteId id, Refused refusal) {
+    books.settled.aborted(id, books.catalog.version());
+    return refusal;
+  }
+
+  Outcome amend(WriteId id, Change change, int format) {
+    if (change.equals(Dossier.PROVE)
+        && !books.shards.areAllIn(books.shards.proofs(books.catalog), books.catalog.layout())) {
+      return abort(id, new Refused(Reason.NOT_SETTLED, "too many commits are unconfirmed"));
+    }
+    if (change instanceof CommitRecord) {
+      return Refused.invalid("a write needs holders");
+    }
+    if (change instanceof Change.Setting(String key, String value)
+        && key.length() + value.length() > MAX_SETTING_CHARACTERS) {
+      return Refused.invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
+    }
+    Catalog next;
+    try {
+      next = books.catalog.apply(change);
+    } catch (HindsightException impossible) {
+      return abort(id, Refused.invalid(impossible.getMessage()));
+    }
+    int mostSettings = format >= 4 ? MAX_SETTINGS : format > 1 ? 16_384 : 1_024;
+    if (next.settings().size() > mostSettings) {
+      return abort(id, Refused.invalid("a cluster has at most " + mostSettings + " settings"));
+    }
+    for (Shard old : books.catalog.layout().shards()) {
+      Shard moved = next.layout().shard(old.id());
+      if (moved.epoch() != old.epoch() && books.isWaived(old)) {
+        return abort(id, waiver(Reason.INVALID, old));
+      }
+      if (moved.epoch() != old.epoch()
+          && !books
+              .shards
+              .get(old.id())
+              .isSafeWith(
+                  old,
+                  moved.voters(),
+                  version -> books.shards.unstaged.awaitsVoters(old, version))) {
+        return abort(
+            id,
+            new Refused(
+                Reason.NOT_SETTLED,
+                "too few of " + moved.voters() + " hold all of " + describe(old) + " yet"));
+      }
+    }
+    if (change instanceof LayoutChange.DropStore) {
+      books.recent.changeEverything(next.version());
+    }
+    books.facts.weigh(change, books.catalog, next);
+    advanceTo(next);
+    books.followLayout();
+    books.settled.committed(id, "", books.catalog.version());
+    return new Outcome.Committed(books.catalog.version(), List.of());
+  }
+
+  private void advanceTo(Catalog next) {
+    if (next.homes().hasGrownFrom(books.catalog.homes())) {
+      books.recent.addGraph(next.version());
+    }
+    books.catalog = next;
+  }
+
+  Outcome remember(byte[] keys) {
+    long version = books.catalog.version() + 1;
+    books.catalog = books.catalog.skippedTo(version, Map.of());
+    books.settled.remember(keys, _ -> version);
+    books.facts.keyed(version);
+    return new Outcome.Committed(version, List.of());
+  }
+
+  private Refused waiver(Reason reason, Shard shard) {
+    return new Refused(reason, Waivers.explain(books.catalog.layout().store(shard.store())));
+  }
+
+  private String describe(Shard shard) {
+    return "shard "
+        + shard.id()
+        + " of store "
+        + books.catalog.layout().store(shard.store()).name();
+  }
+}
