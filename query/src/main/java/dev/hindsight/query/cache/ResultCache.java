@@ -91,6 +91,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     /** The newest version at which it is known to be the answer. */
     volatile long version;
 
+    boolean used;
+
     Entry(Recorder recorder, long[] regions, Catalog catalog, Dependence dependence) {
       this.dependence = dependence;
       columns =
@@ -145,6 +147,8 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
 
   /** A result is kept only from its second sighting on. */
   private final Sightings sightings = new Sightings();
+
+  private final Refills refills = new Refills();
 
   private final Cache<String, Optional<Dependence>> dependences =
       Caffeine.newBuilder()
@@ -246,6 +250,10 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
         && clock.untouchedSince(entry.regions, entry.version)) {
       entry.version = Math.max(entry.version, version);
       hits.increment();
+      if (!entry.used) {
+        entry.used = true;
+        refills.used(key.hashCode());
+      }
 
       sink.plan(entry.plan, entry.source);
       sink.served(Served.CACHE);
@@ -257,7 +265,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       next.run(query, sink);
     } else {
       count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
-      fill(key, query, sink);
+      if (refills.isDue(key.hashCode())) {
+        fill(key, query, sink);
+      } else {
+        next.run(query, sink);
+      }
     }
   }
 

@@ -169,6 +169,34 @@ class ResultCacheTest {
         .toList();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT * { ?s <urn:x:p> ?o }", "SELECT (RAND() AS ?x) {}"})
+  void aResultThatIsNeverUsedIsSeldomRecorded(String text, @TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      int[] recorded = {0};
+      QueryRunner runner = runner(stores);
+      ResultCache cache =
+          new ResultCache(
+              (query, sink) -> {
+                recorded[0] += query.footprint() == null ? 0 : 1;
+                runner.run(query, sink);
+              },
+              _ -> 0);
+      cache.jumped(stores.catalog());
+      stores.listen(cache::changed);
+      for (int write = 0; write < 100; write++) {
+        insert(stores, "o" + write);
+        ask(stores, cache, text);
+      }
+      assertTrue(recorded[0] <= 12, "recorded: " + recorded[0]);
+
+      for (int run = 0; run < 40; run++) {
+        ask(stores, cache, text);
+      }
+      assertEquals(!text.contains("RAND"), cache.hits() > 0);
+    }
+  }
+
   @Test
   void answersThatDependOnChanceOrTheClockAreNotKept(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1)) {
