@@ -1,4 +1,5 @@
 package dev.hindsight.conformance;
+import dev.hindsight.core.ErrorCode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -142,5 +143,14 @@ class ValuesTest {
             1 + random.nextInt(28),
             random.nextInt(24),
             List.of("Z", "+14:00", "-05:30").get(random.nextInt(3)));
+  }
+
+  @Test
+  void aResultWithTooManyDigitsFailsTheQuery() {
+    String large = "9".repeat(3000);
+    assertEquals(
+        ErrorCode.LIMIT_EXCEEDED,
+        assertThrows(HindsightException.class, () -> answer(large + " * " + large)).code());
+    assertEquals(List.of(Term.TRUE), answer("0." + large + " + 0 < 1"));
   }
 }

@@ -45,7 +45,7 @@ final class Casts {
     return Numeric.of(narrowed) == null ? null : narrowed;
   }
 
-  private static @Nullable Term toText(Term term) {
+  static @Nullable Term toText(Term term) {
     Numeric number = Numeric.of(term);
     if (number != null) {
       return Term.string(number.text());

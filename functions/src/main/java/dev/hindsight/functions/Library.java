@@ -57,7 +57,7 @@ public final class Library {
     alias(FN + "encode-for-uri", 1, 1, "encode_for_uri");
     alias(FN + "matches", 2, 3, "regex");
     alias(FN + "replace", 3, 4, "replace");
-    define(FN + "concat", 0, ANY, in -> Texts.join(Strings.EMPTY, List.of(in)));
+    define(FN + "concat", 0, ANY, Texts::concat);
     define(FN + "compare", 2, 2, in -> Texts.compare(in[0], in[1]));
     define(FN + "normalize-space", 1, 1, in -> Texts.normalizeSpace(in[0]));
     define(FN + "normalize-unicode", 1, 2, Texts::normalizeUnicode);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param real the value of a float or a double
  */
 record Numeric(Type type, BigDecimal exact, double real) {
-  /** Bounds the cost of one operation. A longer result overflows; a longer literal is refused. */
+  /** Bounds the cost of one operation. A longer literal or result fails the query. */
   static final int MAX_DIGITS = 4096;
 
   private static final int LONG_DIGITS = 18;
@@ -103,10 +103,7 @@ record Numeric(Type type, BigDecimal exact, double real) {
     if (digits == 0) {
       return null;
     }
-    if (digits > MAX_DIGITS) {
-      throw new HindsightException(
-          ErrorCode.LIMIT_EXCEEDED, "a number has more than " + MAX_DIGITS + " digits");
-    }
+    checkDigits(digits);
     if (digits > LONG_DIGITS) {
       return ofExact(type, new BigDecimal(new String(bytes, start, bytes.length - start, UTF_8)));
     }
@@ -188,9 +185,16 @@ record Numeric(Type type, BigDecimal exact, double real) {
           case '*' -> exact.multiply(other.exact);
           default -> exact.divide(other.exact, quotientDigits());
         };
-    return result.precision() + Math.abs(result.scale()) > MAX_DIGITS
-        ? null
-        : ofExact(operator == '/' ? Type.DECIMAL : common, result);
+    BigDecimal written = result.scale() > MAX_DIGITS / 2 ? result.stripTrailingZeros() : result;
+    checkDigits(Math.max(1, written.precision() - written.scale()) + Math.max(0, written.scale()));
+    return ofExact(operator == '/' ? Type.DECIMAL : common, written);
+  }
+
+  private static void checkDigits(int digits) {
+    if (digits > MAX_DIGITS) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "a number has more than " + MAX_DIGITS + " digits");
+    }
   }
 
   private MathContext quotientDigits() {

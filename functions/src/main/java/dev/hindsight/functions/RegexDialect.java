@@ -71,6 +71,9 @@ final class RegexDialect {
 
   private int groups;
 
+  /** Perl's {@code (?x)} allows them. XPath's flag x does not. */
+  private boolean hasComments;
+
   private String flags;
   private int at;
 
@@ -117,7 +120,7 @@ final class RegexDialect {
         case '$' -> java.append(flags.contains("m") ? "(?![^\\n])" : "\\z");
         case ' ', '\t', '\n', '\r' -> java.append(flags.contains("x") ? "" : String.valueOf(next));
         case '#' -> {
-          if (flags.contains("x")) {
+          if (flags.contains("x") && hasComments) {
             at = past("\n");
           } else {
             java.append(next);
@@ -157,6 +160,7 @@ final class RegexDialect {
       open.push(new OpenGroup(flags, ")"));
     }
     String off = inline.group(2) == null ? "" : inline.group(2);
+    hasComments |= inline.group(1).contains("x");
     String all = flags + inline.group(1);
     flags = "";
     for (String flag : List.of("s", "m", "x", "i")) {
@@ -245,8 +249,8 @@ final class RegexDialect {
     char letter = source.charAt(at++);
     int start = at;
     return switch (letter) {
-      case 's' -> "[ \\t-\\r]";
-      case 'S' -> "[^ \\t-\\r]";
+      case 's' -> "[ \\t\\n\\r]";
+      case 'S' -> "[^ \\t\\n\\r]";
       case 'i' -> "[" + NAME_START + "]";
       case 'I' -> "[^" + NAME_START + "]";
       case 'c' -> "[" + NAME + "]";

@@ -1,4 +1,5 @@
 package dev.hindsight.functions;
+import java.util.stream.Stream;
 
 import dev.hindsight.core.Term;
 import java.text.Normalizer;
@@ -27,6 +28,12 @@ final class Texts {
       Strings.checkLength(joined.add(value.text()).length());
     }
     return Term.string(joined.toString());
+  }
+
+  /** XPath casts each value, so 1.0 gives "1". */
+  static @Nullable Term concat(Term[] values) {
+    List<Term> texts = Stream.of(values).flatMap(it -> Stream.ofNullable(Casts.toText(it))).toList();
+    return texts.size() < values.length ? null : join(Strings.EMPTY, texts);
   }
 
   static @Nullable Term compare(Term left, Term right) {

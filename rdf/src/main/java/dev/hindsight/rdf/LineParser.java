@@ -1,4 +1,5 @@
 package dev.hindsight.rdf;
+import org.apache.jena.riot.system.RiotChars;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -153,8 +154,12 @@ final class LineParser {
   private void blank(Slice into) throws BadLine {
     at += 2;
     int start = at;
+    boolean ascii = true;
     while (isLabelByte(input[at]) || (at > start && (input[at] == '-' || input[at] == '.'))) {
-      at++;
+      ascii &= input[at++] >= 0;
+    }
+    if (!ascii && !restoring) {
+      checkLabel(start);
     }
     while (input[at - 1] == '.') {
       at--;
@@ -164,6 +169,17 @@ final class LineParser {
       throw expected("a blank node's label");
     }
     prefixed(into, blankPrefix, start, end);
+  }
+
+  /** Otherwise a no-break space after a label would make it another node's. */
+  private void checkLabel(int start) throws BadLine {
+    int[] label = new String(input, start, at - start, UTF_8).codePoints().toArray();
+    for (int i = 0; i < label.length; i++) {
+      int point = label[i];
+      if (!(i == 0 ? RiotChars.isPNChars_U_N(point) : point == '.' || RiotChars.isPNChars(point))) {
+        throw new BadLine(start, "a blank node's label cannot hold U+%04X there".formatted(point));
+      }
+    }
   }
 
   /**

@@ -101,7 +101,11 @@ final class TurtleParser extends StreamRDFBase implements ErrorHandler {
     /** Jena would take the dot segments out of an absolute IRI, which makes it another term. */
     @Override
     public String resolveIRI(String iri, long line, long column) {
-      return TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
+      String resolved = TermRules.isAbsolute(iri) ? iri : super.resolveIRI(iri, line, column);
+      // It leaves a reference such as <a[1]> unresolved.
+      return TermRules.isAbsolute(resolved) || getBaseURI() == null
+          ? resolved
+          : References.resolve(getBaseURI(), iri);
     }
 
     /** Jena would read {@code <_:label>} as the blank node that has this label in any store. */

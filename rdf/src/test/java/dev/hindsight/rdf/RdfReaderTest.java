@@ -326,6 +326,25 @@ class RdfReaderTest {
         read(file, new Document("drugs", syntax, "http://base/", null)).getFirst().getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a\u00A0", "a\u3000b", "a×b", "·a"})
+  void aLabelHoldsOnlyWhatTheGrammarAllowsUnlessItIsRestored(String label) {
+    String text = "_:" + label + " <urn:p> _:é·漢😀 .\n";
+    assertThrows(HindsightException.class, () -> read(text, Syntax.N_TRIPLES));
+    assertEquals(1, read(text.replace(label, "a"), Syntax.N_TRIPLES).size());
+    Document backup = new Document("backup", Syntax.N_QUADS, null, null, true);
+    assertEquals(Term.blank(label), read(text.getBytes(UTF_8), backup).getFirst().getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a[1]", "100%", "a#b#c"})
+  void turtleResolvesEveryReferenceThatCouldBeStored(String reference) {
+    String text = "@base <b/> . <" + reference + "> <urn:p> <urn:o> .";
+    assertEquals(
+        Term.iri("http://e/dir/b/" + reference),
+        Reading.of(text, Syntax.TURTLE).quads().getFirst().getFirst());
+  }
+
   @Test
   void jsonLdThatWouldLoseStatementsIsRefused() {
     assertTrue(
