@@ -235,7 +235,10 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   public List<List<Term>> select(QueryEngine engine, String text, List<RunStats> stats) {
-    Query query = query(Queries.parse(text, null));
+    return select(engine, query(Queries.parse(text, null)), stats);
+  }
+
+  public List<List<Term>> select(QueryEngine engine, Query query, List<RunStats> stats) {
     Outline outline = Outline.of(query.shape());
     Rows rows = new Rows();
     stats.add(
@@ -255,14 +258,17 @@ public final class TestFederation implements Network, AutoCloseable {
 
   /** The same beside a copy that covers everything, or some predicates of some stores. */
   public List<List<Term>> selectOnCopy(ParsedQuery parsed, long stores, RandomGenerator random) {
+    return select(onSomeCopy(parsed, stores, random), random);
+  }
+
+  public Query onSomeCopy(ParsedQuery parsed, long stores, RandomGenerator random) {
     long salt = random.nextLong() | 1;
     Coverage partial =
         predicate -> {
           long draw = (predicate == null ? 1 : predicate.hash()) * salt;
           return draw < 0 ? -1L : draw >>> 40;
         };
-    return select(
-        query(parsed, stores).on(copy(random.nextBoolean() ? Coverage.ALL : partial)), random);
+    return query(parsed, stores).on(copy(random.nextBoolean() ? Coverage.ALL : partial));
   }
 
   public List<List<Term>> select(Query query, RandomGenerator random) {

@@ -49,6 +49,8 @@ class DifferentialTest {
   /** Queries that draw or choose. Any answer that one evaluation could give is right. */
   private static final int UNREPEATABLE_PER_WORLD = Integer.getInteger("unrepeatable", 20);
 
+  private static final int SERVICES_PER_WORLD = Integer.getInteger("services", 20);
+
   private static final int PLANS_PER_QUERY = 2;
 
   /** Every sixth seed has another world, of dates and durations, whose seed is this much higher. */
@@ -150,8 +152,10 @@ class DifferentialTest {
             "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
         check(federation, world, query, new SplittableRandom(random.nextLong()), where);
       }
-      for (int i = 0; i < UNREPEATABLE_PER_WORLD && failures.size() < 500; i++) {
-        RandomQuery.Drawn query = new RandomQuery(random, world).drawUnrepeatable();
+      for (int i = 0; i < UNREPEATABLE_PER_WORLD + SERVICES_PER_WORLD && failures.size() < 500; i++) {
+        RandomQuery source = new RandomQuery(random, world);
+        RandomQuery.Drawn query =
+            i < UNREPEATABLE_PER_WORLD ? source.drawUnrepeatable() : source.drawService();
         checkAllowed(federation, world, query, new SplittableRandom(random.nextLong()), seed);
       }
     }
@@ -167,10 +171,13 @@ class DifferentialTest {
     Set<String> allowed = Specification.allowedAnswers(world, parsed).orElse(null);
     tally(allowed == null ? "too many choices" : "unrepeatable cases").increment();
     for (int plan = 0; allowed != null && plan <= PLANS_PER_QUERY; plan++) {
-      String actual =
+      Query asked =
           plan == 0
-              ? outcome(() -> federation.selectOnCopy(parsed, Query.ALL_STORES, plans), query)
-              : outcome(() -> federation.select(parsed, plans), query);
+              ? federation.onSomeCopy(parsed, Query.ALL_STORES, plans)
+              : federation.query(parsed);
+      String actual =
+          ModelEndpoint.asFirstAnswer(
+              outcome(() -> federation.select(asked, new ModelEndpoint(world), plans), query));
       if (!allowed.contains(actual)) {
         failures.add(
             "world %s: %s\nexpected one of %s\nbut got  %s\n%s"

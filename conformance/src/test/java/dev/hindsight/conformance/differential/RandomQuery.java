@@ -1,4 +1,5 @@
 package dev.hindsight.conformance.differential;
+import java.util.function.Supplier;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * Draws queries from the grammar whose answers the specification fixes: a LIMIT follows a total
  * order, GROUP_CONCAT is only measured, and EXISTS never assigns a variable of the outer query.
- * Only {@link #drawUnrepeatable} leaves the engine a choice.
+ * Only {@link #drawUnrepeatable} and {@link #drawService} leave the engine a choice.
  */
 final class RandomQuery {
   /** The dataset clause is apart, since the judges are given their dataset ready-made. */
@@ -121,8 +122,24 @@ final class RandomQuery {
   Drawn drawUnrepeatable() {
     budget = random.nextInt(5);
     unrepeatable = random.nextInt(2);
+    return around(this::unrepeatableGroup);
+  }
+
+  /** The same around a call of the {@link ModelEndpoint}, which may draw or choose too. */
+  Drawn drawService() {
+    budget = random.nextInt(7);
+    return around(
+        () ->
+            "{ SERVICE "
+                + (oneIn(12) ? "SILENT :down" : pick("", "", "SILENT ") + ModelEndpoint.ADDRESS)
+                + " "
+                + (oneIn(2) ? unrepeatableGroup() : group())
+                + " }");
+  }
+
+  private Drawn around(Supplier<String> part) {
     String before = triple() + (oneIn(3) ? " " + element(false) : "");
-    String inner = unrepeatableGroup();
+    String inner = part.get();
     for (int depth = random.nextInt(3); depth > 0; depth--) {
       inner =
           switch (random.nextInt(8)) {

@@ -1,4 +1,6 @@
 package dev.hindsight.conformance.differential;
+import dev.hindsight.sparql.Queries;
+import java.util.HashMap;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
@@ -45,6 +47,7 @@ final class Specification implements Scope {
 
   private final TermTable terms = new TermTable();
   private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
+  private final Map<Algebra.Service, List<int[]>> calls = new HashMap<>();
   private final World world;
   private final ParsedQuery query;
   private final Odometer choices;
@@ -81,6 +84,17 @@ final class Specification implements Scope {
       }
     }
     return Optional.empty();
+  }
+
+  /** The answer of the way to choose that has some number, or of the last. */
+  static List<List<Term>> someAnswer(World world, ParsedQuery query, int way) {
+    Odometer choices = new Odometer();
+    List<List<Term>> rows;
+    int ways = 0;
+    do {
+      rows = answer(world, query, choices).orElseThrow();
+    } while (ways++ < way && choices.advance());
+    return rows;
   }
 
   private static Optional<List<List<Term>>> answer(
@@ -194,8 +208,29 @@ final class Specification implements Scope {
         List<int[]> rows = evaluate(it.input(), in);
         yield choices.subset(rows, Math.clamp(rows.size() - it.offset(), 0, it.limit())).stream();
       }
-      case Algebra.Service _, Algebra.Table _ -> throw new IllegalArgumentException("never drawn");
+      case Algebra.Service it -> calls.computeIfAbsent(it, _ -> call(it, in)).stream();
+      case Algebra.Table _ -> throw new IllegalArgumentException("never drawn");
     };
+  }
+
+  /** One is never drawn inside an EXISTS, and one that fails only under SILENT. */
+  private List<int[]> call(Algebra.Service service, Context in) {
+    if (id(service.endpoint(), in) != terms.intern(ModelEndpoint.ADDRESS)) {
+      return List.<int[]>of(in.substituted);
+    }
+    ParsedQuery remote = Queries.parse(service.query(), null);
+    List<int[]> rows = new ArrayList<>();
+    for (List<Term> solution : answer(world, remote, choices).orElseThrow(TooLarge::new)) {
+      int[] row = in.substituted.clone();
+      for (int at = 0; at < solution.size(); at++) {
+        if (solution.get(at) != null) {
+          row[service.variables().get(remote.variables().get(at))] =
+              terms.intern(ModelEndpoint.relabelled(solution.get(at), 0));
+        }
+      }
+      rows.add(row);
+    }
+    return rows;
   }
 
   private static boolean isOrdered(Algebra algebra) {
@@ -366,6 +401,7 @@ final class Specification implements Scope {
       case Algebra.Extend it -> Stream.concat(inScope(it.input()), Stream.of(it.slot()));
       case Algebra.Graph it -> Stream.concat(inScope(it.input()), slots(it.name()));
       case Algebra.Values it -> it.slots().stream();
+      case Algebra.Service it -> it.variables().values().stream();
       case Algebra.Project it -> it.slots().stream();
       case Algebra.Distinct it -> inScope(it.input());
       case Algebra.Window it -> inScope(it.input());

@@ -333,4 +333,13 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         asked.stream().allMatch(text -> text.contains("VALUES ( ?o") && !text.contains("FILTER")),
         asked::toString);
   }
+
+  @Test
+  void aChoiceThatJoinsMoreRowsAnotherTimeIsNoLimitOfTheEndpoint() {
+    hold(each(4, ":s# :p 1 ."));
+    AtomicInteger asked = new AtomicInteger();
+    answers = text -> evaluate(text.replace("OFFSET 1", "OFFSET " + new int[] {2, 1, 2, 1, 1}[asked.getAndIncrement() % 5]));
+    String query = "SELECT ?s { SERVICE <E> { SELECT ?s { ?s :p 1 } OFFSET 1 } }";
+    assertEquals(2, rows(query).size());
+  }
 }

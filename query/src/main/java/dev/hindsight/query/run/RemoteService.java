@@ -40,6 +40,9 @@ final class RemoteService {
 
   private static final String SELECT = "SELECT * WHERE ";
 
+  /** In each, chance looks like a limit once in four times at most. */
+  private static final int ROUNDS_AGAINST_CHANCE = 10;
+
   private static final String COUNT = "hindsight_count";
 
   /** It stands beside a body's own variables, so no body may know its name. */
@@ -52,7 +55,6 @@ final class RemoteService {
   /** An inner group, an assignment, or a label that may not be written twice. */
   private static final Pattern NOT_PLAIN = Pattern.compile("(?i) (\\{|BIND |_:)");
 
-  private static final Pattern RANDOM = Pattern.compile("(?i) RAND ");
   private static final Pattern CHOOSES =
       Pattern.compile("(?i) (RAND|UUID|STRUUID|NOW \\(\\) AS|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) ");
 
@@ -245,17 +247,19 @@ final class RemoteService {
   }
 
   /**
-   * A higher count may only mean that the data has changed since. Then the endpoint gives more rows
-   * when it is asked again, or the count falls back.
+   * A higher count may only mean that the data has changed since, or that the endpoint has chosen
+   * other rows. A limit shows in that no answer is longer, and every count is higher.
    */
   private boolean isCut(String pattern, long rows, Deadline deadline) {
-    // A random sample has another size each time, so only a likely limit is suspect.
-    if (hasWord(RANDOM) && (rows < 100 || (rows % 50 != 0 && Long.bitCount(rows) > 1))) {
-      return false;
+    for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1; hasMore(pattern, rows, deadline); left--) {
+      if (left == 0) {
+        return true;
+      }
+      if (ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) > rows) {
+        break;
+      }
     }
-    return hasMore(pattern, rows, deadline)
-        && ask(SELECT + pattern + " LIMIT " + (rows + 1), deadline, _ -> true) <= rows
-        && hasMore(pattern, rows, deadline);
+    return false;
   }
 
   boolean hasMoreThan(long rows, Deadline deadline) {
