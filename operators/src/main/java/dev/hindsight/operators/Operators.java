@@ -97,6 +97,19 @@ public final class Operators {
     return gathering(plan, true);
   }
 
+  /**
+   * Lets the run forget the terms that were computed from each batch. The batches may hold only a
+   * copy's own ids, and what reads the rows may hold others only as an {@link IdHolder}.
+   */
+  public static Operator forgetting(Plan plan) {
+    Operator operator = compile(plan);
+    return (run, input, sink) -> {
+      boolean wanted = operator.run(run, input, sink);
+      run.forgetTermsIfTooMany();
+      return wanted;
+    };
+  }
+
   private static Operator gathering(Plan plan, boolean spills) {
     return switch (plan) {
       case Plan.Group group -> new GroupOperator(group, spills);

@@ -142,6 +142,13 @@ public abstract class Run implements Scope {
   /** For a point where nothing holds an id but {@link IdHolder}s. */
   public void forgetTermsIfMany() {}
 
+  /** The same where forgetting seldom pays, so it waits until terms would soon be a danger. */
+  final void forgetTermsIfTooMany() {
+    if (termBytes() > spillBytes() / 2) {
+      forgetTermsIfMany();
+    }
+  }
+
   /**
    * Whether terms are worth forgetting. If so, every {@link IdHolder} has now given up its ids.
    *

@@ -43,6 +43,8 @@ public final class PlanBuilder {
   private final Mode mode;
   private final Leaves leaves;
   private final int keySlot;
+  private final SubqueryPlans subqueries;
+  private final WalkPlans walks = new WalkPlans(this);
   private int slots;
   private boolean readsCopy;
   private boolean restricted;
@@ -66,6 +68,7 @@ public final class PlanBuilder {
     this.leaves = leaves;
     keySlot = outline.slots();
     slots = keySlot + 1;
+    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot);
   }
 
   public static Built build(
@@ -80,7 +83,7 @@ public final class PlanBuilder {
         plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores);
   }
 
-  private Plan block(Block block, Bound entry, RowDemand demand) {
+  Plan block(Block block, Bound entry, RowDemand demand) {
     Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
       return stages(block, parts(block, entry), demand);
@@ -102,13 +105,19 @@ public final class PlanBuilder {
     return new Plan.Sequence(stages);
   }
 
-  private List<Part> parts(Block block, Bound entry) {
+  List<Part> parts(Block block, Bound entry) {
     return Part.cut(
         block, choices.blocks().get(block.id()), entry, sources, shipped == null ? mode : null);
   }
 
   private Plan stages(Block block, List<Part> cut, RowDemand demand) {
-    List<Part> parts = Conjunctions.gather(block, cut, this::isLocal);
+    boolean forgetsOnCopy =
+        demand.forgets() && shipped == null && sources.isAllLocal() && !cut.isEmpty();
+    int apart =
+        forgetsOnCopy && ComputedTerms.needsPlace(cut) ? ComputedTerms.placeIn(block, cut) : 0;
+    List<Part> parts = new ArrayList<>(Conjunctions.gather(block, cut.subList(0, apart), this::isLocal));
+    parts.addAll(Conjunctions.gather(block, cut.subList(apart, cut.size()), this::isLocal));
+    int forgetting = forgetsOnCopy ? ComputedTerms.placeIn(block, parts) : 0;
 
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
     boolean distinct = demand.distinct() && !block.draws();
@@ -129,7 +138,7 @@ public final class PlanBuilder {
               : remote(block, part, part.site(), own, null);
       stages[at] =
           new Plan.Stage(
-              plan,
+              at > 0 && at == forgetting ? new Plan.External(Operators.forgetting(plan)) : plan,
               part.moves().size() == 1 ? counter(item) : Plan.Stage.UNCOUNTED,
               mentioned.minus(live).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
@@ -160,7 +169,7 @@ public final class PlanBuilder {
     return counted.size() - 1;
   }
 
-  private Plan remote(
+  Plan remote(
       Block block, Part part, Site site, RowDemand demand, @Nullable Reduction reduction) {
     Choices.Move first = part.moves().getFirst();
     Item item = block.items().get(first.position());
@@ -263,7 +272,7 @@ public final class PlanBuilder {
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
-      case Operation.Walk walk -> walk(walk, method, bound);
+      case Operation.Walk walk -> walks.plan(walk, method, bound);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
@@ -274,7 +283,7 @@ public final class PlanBuilder {
             new Plan.Distinct(
                 block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray());
         yield new Plan.Minus(
-            item.repeatable() ? rows : once(rows, Slots.NONE, shared, false), shared.toArray());
+            item.repeatable() ? rows : subqueries.once(rows, Slots.NONE, shared, false), shared.toArray());
       }
       case Operation.Union(var branches) ->
           new Plan.Union(
@@ -296,8 +305,8 @@ public final class PlanBuilder {
       }
       case Operation.Values(var table, _) ->
           new Plan.External(Operators.table((Algebra.Table) table));
-      case Operation.Subquery subquery -> joined(item, subquery, method, bound, demand);
-      case Operation.Service(var service) -> service(item, service, bound, demand);
+      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand);
+      case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
             exists(block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), slots++, true);
@@ -314,196 +323,20 @@ public final class PlanBuilder {
     };
   }
 
-  /** A subquery, joined to the rows before it. */
-  private Plan joined(
-      Item item,
-      Operation.Subquery subquery,
-      Choices.Method method,
-      Bound bound,
-      RowDemand demand) {
-    Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
-    Slots seeds = subquery.seeded(method, bound.certain());
-    Slots keys = seeds.plus(subquery.substituted());
-    if (bound.unit() && keys.isEmpty()) {
-      RowDemand own = new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets());
-      return subquery(subquery, 0, own, Long.MAX_VALUE);
-    }
-    Plan rows =
-        subquery(
-            subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
-    if (!item.repeatable()) {
-      return once(rows, keys, visible, !seeds.isEmpty());
-    }
-    if (keys.isEmpty()) {
-      return new Plan.HashJoin(rows, visible.toArray());
-    }
-    return seeds.isEmpty()
-        ? new Plan.Correlated(rows, keys.toArray(), visible.toArray())
-        : new Plan.Seeded(rows, keys.toArray(), visible.toArray());
-  }
-
-  /** An endpoint that gets no keys is asked once, however many batches are joined to it. */
-  private Plan service(Item item, Algebra.Service service, Bound bound, RowDemand demand) {
-    Slots own = item.variables().possible();
-    if (bound.unit() || bound.possible().meets(own)) {
-      return new Plan.External(
-          leaves.service(
-              service,
-              new Leaves.ServiceUse(
-                  bound.unit(), Long.MAX_VALUE, demand.forgets(), demand.live()::has)));
-    }
-    Plan call =
-        new Plan.External(
-            leaves.service(
-                service, new Leaves.ServiceUse(true, Long.MAX_VALUE, false, demand.live()::has)));
-    return once(call, Slots.of(service.endpoint()), own.and(demand.live()), false);
-  }
-
-  /** What is not repeatable never runs twice on the same keys, nor on different replicas. */
-  private Plan once(Plan body, Slots keys, Slots joined, boolean together) {
-    return new Plan.External(
-        new OnceOperator(body, keys.toArray(), joined.toArray(), slots++, together));
-  }
-
-  private Plan subquery(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
-    if (depth == subquery.modifiers().size()) {
-      Slots given = subquery.substituted();
-      if (given.isEmpty()
-          && needed != Long.MAX_VALUE
-          && subquery.body().items().size() == 1
-          && subquery.body().items().getFirst().operation()
-              instanceof Operation.Service(var service)) {
-        // Nothing lies between the SERVICE and the LIMIT, so the endpoint can apply it.
-        return new Plan.External(
-            leaves.service(
-                service,
-                new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
-      }
-      return block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
-    }
-    Algebra modifier = subquery.modifiers().get(depth);
-    RowDemand below = SubqueryModifiers.below(modifier, demand);
-    if (shipped == null && mode == Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
-      Plan count = quickCount(modifier, subquery.body(), demand);
-      Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
-      if (inStores != null) {
-        return inStores;
-      }
-    }
-    SubqueryModifiers.expressions(modifier).forEach(this::noted);
-    long neededBelow =
-        switch (modifier) {
-          case Algebra.Window _ -> below.rows();
-          case Algebra.Project _ -> needed;
-          default -> Long.MAX_VALUE;
-        };
-    Plan input = subquery(subquery, depth + 1, below, neededBelow);
-    Plan plan = SubqueryModifiers.apply(modifier, input, needed);
-    if (shipped != null && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
-      expect(modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
-    }
-    return demand.forgets() && !(modifier instanceof Algebra.Project)
-        ? SubqueryModifiers.spilling(plan)
-        : plan;
-  }
-
-  private void expect(Algebra modifier, Block body, long rows) {
+  void expect(Algebra modifier, Block body, long rows) {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
   }
 
-  private @Nullable Plan quickCount(Algebra modifier, Block body, RowDemand demand) {
-    if (!QuickCount.applies(modifier, body) || !sources.isLocal(body.items().getFirst().id())) {
-      return QuickCount.of(modifier, body, sources, leaves, keySlot, demand.forgets());
-    }
-    Pattern counted = (Pattern) body.items().getFirst().operation();
-    readLocally(counted);
-    return QuickCount.local(modifier, counted, sources.catalog());
+  int freshSlot() {
+    return slots++;
   }
 
-  /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
-  private @Nullable Plan reduced(
-      Operation.Subquery subquery, Algebra modifier, RowDemand demand, long needed) {
-    List<Part> parts = parts(subquery.body(), Bound.NOTHING);
-    Site site = parts.size() == 1 ? parts.getFirst().site() : null;
-    if (site == null || !Reduction.applies(modifier, needed, site)) {
-      return null;
-    }
-    Reduction reduction = new Reduction(modifier, needed, slots++);
-    // Rows of several stores pass a DISTINCT at the gateway, which holds their terms.
-    boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
-    RowDemand whole = new RowDemand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
-    Plan merged =
-        reduction.atGateway(remote(subquery.body(), parts.getFirst(), site, whole, reduction));
-    return forgets ? SubqueryModifiers.spilling(merged) : merged;
+  /** Whether what is being built will run in a shard. */
+  boolean isInFragment() {
+    return shipped != null;
   }
 
-  private Plan walk(Operation.Walk walk, Choices.Method method, Bound bound) {
-    Algebra.Closure path = Walks.oriented(walk, method);
-    int start = slots++;
-    int end = slots++;
-    int from = walk.closure().from();
-    Operand.Variable origin = new Operand.Variable(from);
-    List<Plan.Stage> stages = new ArrayList<>();
-    Slots known = walk.graph().and(bound.certain());
-    Slots node = walk.graph().with(from);
-    if (method == Choices.Method.FETCH) {
-      stages.add(uncounted(distinctJoin(walk.starts(), known, node)));
-      stages.add(
-          uncounted(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
-    } else if (walk.checks(path.subject())) {
-      stages.add(uncounted(new Plan.Bind(from, path.subject())));
-      Plan member =
-          known.equals(walk.graph())
-              ? exists(
-                  block(
-                      walk.membership(),
-                      new Bound(node, node, false),
-                      RowDemand.all(Slots.NONE, true)),
-                  slots++,
-                  true)
-              : distinctJoin(walk.membership(), Slots.of(origin), node);
-      stages.add(uncounted(member, from));
-    }
-    stages.add(uncounted(new Plan.Bind(start, noted(path.subject()))));
-    stages.add(uncounted(new Plan.Bind(end, noted(path.object()))));
-    Plan step =
-        block(
-            walk.step(),
-            new Bound(known.with(path.from()), walk.graph().with(path.from()), false),
-            RowDemand.all(walk.graph().with(path.from()).with(path.to()), true));
-    stages.add(
-        uncounted(
-            new Plan.Closure(
-                start,
-                end,
-                step,
-                path.from(),
-                path.to(),
-                path.reflexive(),
-                path.transitive(),
-                walk.graph().toArray()),
-            start));
-    stages.add(
-        uncounted(
-            path.object() instanceof Operand.Variable(int slot)
-                ? new Plan.Bind(slot, new Operand.Variable(end))
-                : new Plan.Sequence(List.of()),
-            end));
-    return new Plan.Sequence(stages);
-  }
-
-  /** Joins the distinct values that a block gives some slots, when it is given some of them. */
-  private Plan distinctJoin(Block block, Slots given, Slots wanted) {
-    Plan rows =
-        new Plan.Distinct(
-            block(block, new Bound(given, given, given.isEmpty()), RowDemand.all(wanted, true)),
-            wanted.toArray());
-    return given.isEmpty()
-        ? new Plan.HashJoin(rows, wanted.toArray())
-        : new Plan.Seeded(rows, given.toArray(), wanted.toArray());
-  }
-
-  private Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {
+  Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {
     Plan exists = new Plan.Exists(pattern, slots++, mark);
     if (keep == null) {
       return exists;
@@ -516,13 +349,13 @@ public final class PlanBuilder {
                 new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
   }
 
-  private void readLocally(Pattern pattern) {
+  void readLocally(Pattern pattern) {
     readsCopy = true;
     restricted |= sources.isRestricted(pattern);
   }
 
   /** Notes the parameters that a fragment will need. */
-  private Expression noted(Expression expression) {
+  Expression noted(Expression expression) {
     if (expression instanceof Operand.Parameter(int index) && shipped != null) {
       SizeLimit.SENT_CONSTANTS.check(index + 1);
       shipped.set(index);

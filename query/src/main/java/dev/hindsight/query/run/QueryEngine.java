@@ -1,4 +1,5 @@
 package dev.hindsight.query.run;
+import dev.hindsight.core.HindsightException;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.MemoryAccount;
@@ -131,9 +132,10 @@ public final class QueryEngine {
         transaction == null
             ? PlanBuilder.Mode.FRAGMENTS
             : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
+    boolean mayReadCopy = transaction == null;
     for (int attempt = 1; ; attempt++) {
       ServingCopy.State copy =
-          transaction == null ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
+          mayReadCopy ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
       PreparedPlan.Compiled compiled =
           plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
       ShardView view = open(copy, compiled.built(), query);
@@ -153,6 +155,15 @@ public final class QueryEngine {
         if (failure.code() == ErrorCode.MEMORY_LIMIT && mode == PlanBuilder.Mode.FRAGMENTS) {
           mode = PlanBuilder.Mode.PATTERNS;
         }
+      } catch (HindsightException failure) {
+        // The stores send their rows in pages of a bounded size, and a copy's batches have none.
+        if (failure.code() != ErrorCode.MEMORY_LIMIT
+            || !compiled.built().readsCopy()
+            || attempt == MAX_ATTEMPTS
+            || !sink.reset()) {
+          throw failure;
+        }
+        mayReadCopy = false;
       }
     }
   }

@@ -1,4 +1,7 @@
 package dev.hindsight.query.run;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.query.Query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -135,5 +138,46 @@ class SpillTest {
 
     assertEquals(ErrorCode.MEMORY_LIMIT, refusal.code());
     assertTrue(refusal.getMessage().contains("disk"), refusal.getMessage());
+  }
+
+  private static List<String> onCopy(String text, long queryBytes, int batchRows) {
+    var limits = new QueryEngine.Limits(batchRows, 256, queryBytes, Long.MAX_VALUE, Long.MAX_VALUE);
+    Query query = federation.query(Queries.parse("PREFIX : <urn:x:> " + text, null));
+    return federation
+        .select(
+            new QueryEngine(federation, Endpoints.NONE, limits, scratch),
+            query.on(federation.copy(Coverage.ALL)),
+            new ArrayList<>())
+        .stream()
+        .map(List::toString)
+        .sorted()
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (UCASE(STR(?s)) AS ?u) { ?s :p ?o }",
+        "SELECT DISTINCT (UCASE(STR(?s)) AS ?u) { ?s ?p ?o FILTER(?o != 1) }",
+        "SELECT ?u (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY (UCASE(STR(?s)) AS ?u)",
+        "SELECT ?s { ?s :p ?o } ORDER BY UCASE(STR(?s)) OFFSET 100",
+        "SELECT ?n (CONCAT(STR(?s), STR(?s)) AS ?u) { ?s :p ?o ; :n ?n }",
+        "SELECT ?n ?u { ?s :p ?o OPTIONAL { ?s :n ?n } BIND(UCASE(STR(?s)) AS ?u) }"
+      })
+  void aCopyAloneAnswersWhatComputesMoreTermsThanFitInMemory(String query) {
+    List<String> inMemory = onCopy(query, 1L << 30, 256);
+    List<String> nodes = List.of("s0-a", "s0-b");
+    nodes.forEach(federation::kill);
+    try {
+      assertEquals(inMemory, onCopy(query, QUERY_BYTES, 256));
+    } finally {
+      nodes.forEach(federation::revive);
+    }
+  }
+
+  @Test
+  void theStoresAnswerIfOneBatchOfTheCopyIsTooLarge() {
+    String query = "SELECT (UCASE(STR(?s)) AS ?u) { ?s :p ?o }";
+    assertEquals(onCopy(query, 1L << 30, 256), onCopy(query, QUERY_BYTES, SUBJECTS));
   }
 }

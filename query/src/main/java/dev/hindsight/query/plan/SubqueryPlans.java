@@ -1,0 +1,138 @@
+package dev.hindsight.query.plan;
+
+import static dev.hindsight.operators.Plan.Stage.uncounted;
+import static java.util.Objects.requireNonNull;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.operators.OnceOperator;
+import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans what runs on its own and is then joined: subqueries, with their modifiers, and SERVICE. */
+record SubqueryPlans(PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot) {
+  /** A subquery, joined to the rows before it. */
+  Plan joined(
+      Item item,
+      Operation.Subquery subquery,
+      Choices.Method method,
+      Bound bound,
+      RowDemand demand) {
+    Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
+    Slots seeds = subquery.seeded(method, bound.certain());
+    Slots keys = seeds.plus(subquery.substituted());
+    if (bound.unit() && keys.isEmpty()) {
+      RowDemand own = new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets());
+      return subquery(subquery, 0, own, Long.MAX_VALUE);
+    }
+    Plan rows =
+        subquery(
+            subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
+    if (!item.repeatable()) {
+      return once(rows, keys, visible, !seeds.isEmpty());
+    }
+    if (keys.isEmpty()) {
+      return new Plan.HashJoin(rows, visible.toArray());
+    }
+    return seeds.isEmpty()
+        ? new Plan.Correlated(rows, keys.toArray(), visible.toArray())
+        : new Plan.Seeded(rows, keys.toArray(), visible.toArray());
+  }
+
+  /** An endpoint that gets no keys is asked once, however many batches are joined to it. */
+  Plan service(Item item, Algebra.Service service, Bound bound, RowDemand demand) {
+    Slots own = item.variables().possible();
+    if (bound.unit() || bound.possible().meets(own)) {
+      return new Plan.External(
+          leaves.service(
+              service,
+              new Leaves.ServiceUse(
+                  bound.unit(), Long.MAX_VALUE, demand.forgets(), demand.live()::has)));
+    }
+    Plan call =
+        new Plan.External(
+            leaves.service(
+                service, new Leaves.ServiceUse(true, Long.MAX_VALUE, false, demand.live()::has)));
+    return once(call, Slots.of(service.endpoint()), own.and(demand.live()), false);
+  }
+
+  /** What is not repeatable never runs twice on the same keys, nor on different replicas. */
+  Plan once(Plan body, Slots keys, Slots joined, boolean together) {
+    return new Plan.External(
+        new OnceOperator(body, keys.toArray(), joined.toArray(), builder.freshSlot(), together));
+  }
+
+  private Plan subquery(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
+    if (depth == subquery.modifiers().size()) {
+      Slots given = subquery.substituted();
+      if (given.isEmpty()
+          && needed != Long.MAX_VALUE
+          && subquery.body().items().size() == 1
+          && subquery.body().items().getFirst().operation()
+              instanceof Operation.Service(var service)) {
+        // Nothing lies between the SERVICE and the LIMIT, so the endpoint can apply it.
+        return new Plan.External(
+            leaves.service(
+                service,
+                new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
+      }
+      return builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
+    }
+    Algebra modifier = subquery.modifiers().get(depth);
+    RowDemand below = SubqueryModifiers.below(modifier, demand);
+    if (!builder.isInFragment() && mode == PlanBuilder.Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
+      Plan count = quickCount(modifier, subquery.body(), demand);
+      Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
+      if (inStores != null) {
+        return inStores;
+      }
+    }
+    SubqueryModifiers.expressions(modifier).forEach(builder::noted);
+    long neededBelow =
+        switch (modifier) {
+          case Algebra.Window _ -> below.rows();
+          case Algebra.Project _ -> needed;
+          default -> Long.MAX_VALUE;
+        };
+    Plan input = subquery(subquery, depth + 1, below, neededBelow);
+    Plan plan = SubqueryModifiers.apply(modifier, input, needed);
+    if (builder.isInFragment() && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
+      builder.expect(modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
+    }
+    return demand.forgets() && !(modifier instanceof Algebra.Project)
+        ? SubqueryModifiers.spilling(plan)
+        : plan;
+  }
+
+  private @Nullable Plan quickCount(Algebra modifier, Block body, RowDemand demand) {
+    if (!QuickCount.applies(modifier, body) || !sources.isLocal(body.items().getFirst().id())) {
+      return QuickCount.of(modifier, body, sources, leaves, keySlot, demand.forgets());
+    }
+    Pattern counted = (Pattern) body.items().getFirst().operation();
+    builder.readLocally(counted);
+    return QuickCount.local(modifier, counted, sources.catalog());
+  }
+
+  /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
+  private @Nullable Plan reduced(
+      Operation.Subquery subquery, Algebra modifier, RowDemand demand, long needed) {
+    List<Part> parts = builder.parts(subquery.body(), Bound.NOTHING);
+    Site site = parts.size() == 1 ? parts.getFirst().site() : null;
+    if (site == null || !Reduction.applies(modifier, needed, site)) {
+      return null;
+    }
+    Reduction reduction = new Reduction(modifier, needed, builder.freshSlot());
+    // Rows of several stores pass a DISTINCT at the gateway, which holds their terms.
+    boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
+    RowDemand whole = new RowDemand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
+    Plan merged =
+        reduction.atGateway(builder.remote(subquery.body(), parts.getFirst(), site, whole, reduction));
+    return forgets ? SubqueryModifiers.spilling(merged) : merged;
+  }
+}
