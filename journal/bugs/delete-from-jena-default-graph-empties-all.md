@@ -9,3 +9,5 @@ Found by a tester of loading. `DELETE WHERE { GRAPH <urn:x-arq:DefaultGraph> { ?
 **Fix.** `Template.namesGraph` compares with the parser's own marker by identity. A variable that is bound to the empty IRI, our own mark for no graph, names no graph either.
 
 **Test.** `WriteReachTest.jenasNamesForTheDefaultGraphAreOrdinaryGraphs`.
+
+**Siblings,** tried later on a real cluster. Inserts with a `WHERE`, and TriG, keep each of Jena's three special names.

@@ -9,3 +9,5 @@ Found by a tester of queries. `DELETE WHERE { <s> ?p ?o }` got 400 if `<s>` had 
 **Fix.** `Queries.lookUp` and the bodies of `SERVICE` take any predicate.
 
 **Test.** `UpdatesTest.aDeleteTakesAStoredPredicateThatOtherEnginesCompute`, and the `bif:contains` case of `values.txt`.
+
+**Siblings,** tried later on a real cluster. `bif:contains`, `list:member` and `text:query` can be deleted, by name and by pattern.

@@ -9,3 +9,5 @@ Found by a tester. A gateway that had last seen a store as dropped acknowledged 
 **Fix.** The record says that it took the store to be dropped, and the ledger refuses it if that is no longer so. It is a new kind of entry, so old logs replay as before.
 
 **Test.** `GraphHomesTest.aGatewayThatLastSawAStoreAsDroppedStillDropsItsGraph`.
+
+**Siblings,** tried later on a real cluster. `CLEAR GRAPH` left nothing in five rounds.

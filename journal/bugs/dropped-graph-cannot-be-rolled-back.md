@@ -11,3 +11,5 @@ Found by a tester of the operator's tools. Two minutes after `DROP GRAPH`, `CLEA
 **Test.** `GraphHomesTest.clearingOrAddingThousandsOfTriplesCanBeRolledBackAfterARestart`.
 
 **Cost.** One look-up for each store in which a write clears a graph.
+
+**Siblings,** tried later on a real cluster. `CLEAR DEFAULT` beside a named graph, and an `INSERT DATA` of 3,000 triples, were rolled back after 130 s.

@@ -9,3 +9,5 @@ Found by a tester. Two updates that each made a graph only if there was none bot
 **Fix.** The operator that takes the names notes that it has.
 
 **Test.** `GraphRacesTest.anUpdateThatReadsTheNamesOfGraphsSeesANewOne`.
+
+**Siblings,** tried later on a real cluster. With `GRAPH ?g { OPTIONAL { … } }`, one of two rivals won in each of 20 rounds.

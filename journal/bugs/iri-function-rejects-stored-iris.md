@@ -11,3 +11,5 @@ Found by a tester of queries. A renaming update deleted the triples of `<http://
 **Test.** The `IRI` cases of `values.txt`.
 
 The resolver's own lenient parser was tried first, and still gave no result for such a reference.
+
+**Siblings,** tried later on a real cluster. `IRI` takes U+FFFD, U+E000, `%zz`, `http://e:port/` and a constant with `[`.

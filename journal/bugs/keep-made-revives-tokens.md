@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** An entry is written once. `keep-made` sets a mark under another key. The sibling, two tokens made at once under one name, also showed: each maker now looks for a namesake afterwards and steps back.
 - **Test.** `EndedAccessTest.keepingWhatATokenMadeDoesNotUndoItsFullRevocation` and `ofTwoTokensOrderedAtOnceUnderOneNameOneIsMade`
 - **Notes.** A compare-and-set in the ledger would have needed a new command. The limit on settings doubled to leave room for the marks. Making a token takes one more snapshot.
+- **Siblings,** tried later on a real cluster. Of two tokens ordered at once under one name, one was made in each of 20 rounds.

@@ -11,3 +11,5 @@ Found by a tester of queries. With replicas that read in different orders, a joi
 **Test.** `EvaluatedOnceTest`. `DifferentialTest` now draws such queries, and accepts only an answer that one evaluation could give.
 
 **Cost.** A joined subquery with `LIMIT`, `OFFSET`, `SAMPLE` or `GROUP_CONCAT` stays in memory to the end of the query, and in a store of one shard its modifiers now run at the gateway.
+
+**Siblings,** tried later on a real cluster. `OFFSET`, `SAMPLE`, `GROUP_CONCAT` and a subquery of 40,000 rows gave the right count 30 times each, after a restart of a replica. So did such bodies inside `SERVICE`, three times each.

@@ -9,3 +9,5 @@ Found by a tester of queries. `OPTIONAL { VALUES ?x { :absent } ?x :p* ?y } ?x :
 **Fix.** `Context.extending` passes on only what the left side binds. A walk with a substituted value at either end makes no check.
 
 **Test.** The two `aPathOfNoSteps...` tests of `QueryEngineTest`.
+
+**Siblings,** tried later on a real cluster. The path of no steps inside `EXISTS` gives one answer on a copy and on the stores.

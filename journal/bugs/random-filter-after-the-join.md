@@ -9,3 +9,5 @@ Found by a tester of queries. Teams that were picked at random came with about h
 **Fix.** The rule of [one-uuid-drawn-again](one-uuid-drawn-again.md) covers every operator with an expression.
 
 **Test.** `EvaluatedOnceTest.aTeamThatIsPickedAtRandomComesWhole`, and `DifferentialTest`.
+
+**Siblings,** tried later on a real cluster. Inside `OPTIONAL { { … } }` it is drawn once, on a copy and on the stores.

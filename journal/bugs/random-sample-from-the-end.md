@@ -9,3 +9,5 @@ Found by a tester of queries. 956 of 1,000 rows came from the last tenth.
 **Fix.** The planner binds a key or an aggregate's argument that draws to a hidden variable first.
 
 **Test.** `EvaluatedOnceTest.aRandomOrderSamplesAllOfTheData`.
+
+**Siblings,** tried later on a real cluster. `UUID`, `STRUUID`, and `RAND` as a later key, sample the whole range.

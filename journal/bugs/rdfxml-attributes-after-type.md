@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** Jena's parser returns after the type.
 - **Fix.** `RdfXmlParser`; see [the other forms](rdfxml-misread-forms.md).
 - **Test.** `RdfXmlTest.eachFormGivesItsTriples`
+- **Siblings,** tried later on a real cluster. PUT, POST and `LOAD` store every triple.

@@ -14,3 +14,5 @@ Found by a tester. After a replacement with thousands of predicates under a clai
 If someone has since filled that name in a third store, either move would show data to new readers. The gateway then logs the name, and repairs it at a later start, once that graph is empty.
 The test is `GraphHomesTest.graphsThatAnEarlierReleaseLeftWithoutAHomeComeBackAtTheNextStart`.
 At first only `/ready` waited for this. A real upgrade showed that `cluster up` asks the node's status instead, and one query came too early; that waits too now.
+
+**Siblings,** tried later on a real cluster. The graphs stay readable after a rollback, a `restore --store` and a large update.

@@ -8,3 +8,4 @@ Status: fixed
 - **Fix.** A revocation has every gateway catch up before it is answered, and gateways ask every two seconds. A gateway notes a revocation of its root token in its folder.
 - **Test.** `EndedAccessTest.revokedTokensReadNoMetricsWhileTheLedgerIsDown`
 - **Notes.** A gateway that has reached no ledger since before the revocation cannot know of it. It still gives that token `/metrics` and `/nodes`, and no data. Refusing everyone there would end monitoring just when it is needed. A revocation takes up to a second longer if a gateway is silent.
+- **Siblings,** tried later on a real cluster. A gateway that restarts with the ledger down gives a revoked root token 401 for `/metrics` and `/nodes`.

@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** Jena's readers replace bad bytes, and stop at the last row.
 - **Fix.** `JsonResultReader` and `XmlResultReader` read strictly, to the end.
 - **Test.** `ServiceAsOneCallTest.aMalformedAnswerFails`
+- **Siblings,** tried later on a real cluster. A wrong charset, a lone surrogate, and XML with trailing text, an `<error>` or no end, each get 502.

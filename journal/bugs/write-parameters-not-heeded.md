@@ -13,3 +13,5 @@ Found by a tester of loading. `CLEAR ALL` with `store=b` emptied every store; si
 `CLEAR ALL` beside a `WHERE` is still taken with `using-graph-uri`, since the W3C's protocol tests send just that.
 
 **Cost.** `MOVE` between stores no longer works with `store=`.
+
+**Siblings,** tried later on a real cluster. `POST /tokens?seconds=60` gets 400.

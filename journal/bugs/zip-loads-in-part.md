@@ -7,3 +7,4 @@ Status: fixed
 - **Cause.** The JDK's stream takes any bad header for the end.
 - **Fix.** `WholeZip` compares the names and checksums of the files read with the archive's directory, and allows only padding after it.
 - **Test.** `DamagedArchivesTest.ofZip`, which tries every cut, every flipped bit, and zeros at every place
+- **Siblings,** tried later on a real cluster. Two zips in a row, and a file that the directory does not list, get 400.

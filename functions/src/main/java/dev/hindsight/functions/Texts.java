@@ -1,5 +1,4 @@
 package dev.hindsight.functions;
-import java.util.stream.Stream;
 
 import dev.hindsight.core.Term;
 import java.text.Normalizer;
@@ -9,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The string functions of the {@link Library}. Null stands for an error. */
@@ -32,7 +32,8 @@ final class Texts {
 
   /** XPath casts each value, so 1.0 gives "1". */
   static @Nullable Term concat(Term[] values) {
-    List<Term> texts = Stream.of(values).flatMap(it -> Stream.ofNullable(Casts.toText(it))).toList();
+    List<Term> texts =
+        Stream.of(values).flatMap(it -> Stream.ofNullable(Casts.toText(it))).toList();
     return texts.size() < values.length ? null : join(Strings.EMPTY, texts);
   }
 

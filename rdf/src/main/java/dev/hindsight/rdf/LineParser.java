@@ -1,5 +1,4 @@
 package dev.hindsight.rdf;
-import org.apache.jena.riot.system.RiotChars;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.apache.jena.riot.system.RiotChars;
 
 /**
  * Parses N-Triples and N-Quads from bytes to encoded terms, with no object per term.

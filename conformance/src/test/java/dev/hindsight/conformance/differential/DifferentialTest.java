@@ -152,7 +152,9 @@ class DifferentialTest {
             "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text();
         check(federation, world, query, new SplittableRandom(random.nextLong()), where);
       }
-      for (int i = 0; i < UNREPEATABLE_PER_WORLD + SERVICES_PER_WORLD && failures.size() < 500; i++) {
+      for (int i = 0;
+          i < UNREPEATABLE_PER_WORLD + SERVICES_PER_WORLD && failures.size() < 500;
+          i++) {
         RandomQuery source = new RandomQuery(random, world);
         RandomQuery.Drawn query =
             i < UNREPEATABLE_PER_WORLD ? source.drawUnrepeatable() : source.drawService();

@@ -2,6 +2,7 @@ package dev.hindsight.conformance.differential;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.operators.Deadline;
@@ -46,7 +47,7 @@ final class ModelEndpoint implements Endpoints {
   }
 
   @Override
-  public Solutions select(String endpoint, String query, Deadline deadline) {
+  public Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account) {
     if (!endpoint.equals(ADDRESS.text())) {
       throw new HindsightException(ErrorCode.SERVICE_FAILED, endpoint + " is down");
     }

@@ -1,5 +1,4 @@
 package dev.hindsight.conformance.differential;
-import java.util.function.Supplier;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -7,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,4 @@
 package dev.hindsight.conformance.differential;
-import dev.hindsight.sparql.Queries;
-import java.util.HashMap;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
@@ -15,11 +13,13 @@ import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Scope;
 import dev.hindsight.functions.TermOrder;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;

@@ -338,7 +338,12 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   void aChoiceThatJoinsMoreRowsAnotherTimeIsNoLimitOfTheEndpoint() {
     hold(each(4, ":s# :p 1 ."));
     AtomicInteger asked = new AtomicInteger();
-    answers = text -> evaluate(text.replace("OFFSET 1", "OFFSET " + new int[] {2, 1, 2, 1, 1}[asked.getAndIncrement() % 5]));
+    answers =
+        text ->
+            evaluate(
+                text.replace(
+                    "OFFSET 1",
+                    "OFFSET " + new int[] {2, 1, 2, 1, 1}[asked.getAndIncrement() % 5]));
     String query = "SELECT ?s { SERVICE <E> { SELECT ?s { ?s :p 1 } OFFSET 1 } }";
     assertEquals(2, rows(query).size());
   }

@@ -7,7 +7,6 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
-import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
@@ -115,7 +114,8 @@ public final class PlanBuilder {
         demand.forgets() && shipped == null && sources.isAllLocal() && !cut.isEmpty();
     int apart =
         forgetsOnCopy && ComputedTerms.needsPlace(cut) ? ComputedTerms.placeIn(block, cut) : 0;
-    List<Part> parts = new ArrayList<>(Conjunctions.gather(block, cut.subList(0, apart), this::isLocal));
+    List<Part> parts =
+        new ArrayList<>(Conjunctions.gather(block, cut.subList(0, apart), this::isLocal));
     parts.addAll(Conjunctions.gather(block, cut.subList(apart, cut.size()), this::isLocal));
     int forgetting = forgetsOnCopy ? ComputedTerms.placeIn(block, parts) : 0;
 
@@ -169,8 +169,7 @@ public final class PlanBuilder {
     return counted.size() - 1;
   }
 
-  Plan remote(
-      Block block, Part part, Site site, RowDemand demand, @Nullable Reduction reduction) {
+  Plan remote(Block block, Part part, Site site, RowDemand demand, @Nullable Reduction reduction) {
     Choices.Move first = part.moves().getFirst();
     Item item = block.items().get(first.position());
     if (mode == Mode.OVERLAY && item.operation() instanceof Pattern pattern) {
@@ -283,7 +282,8 @@ public final class PlanBuilder {
             new Plan.Distinct(
                 block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray());
         yield new Plan.Minus(
-            item.repeatable() ? rows : subqueries.once(rows, Slots.NONE, shared, false), shared.toArray());
+            item.repeatable() ? rows : subqueries.once(rows, Slots.NONE, shared, false),
+            shared.toArray());
       }
       case Operation.Union(var branches) ->
           new Plan.Union(

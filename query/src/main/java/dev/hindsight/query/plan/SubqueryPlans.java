@@ -1,22 +1,14 @@
 package dev.hindsight.query.plan;
 
-import static dev.hindsight.operators.Plan.Stage.uncounted;
-import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Operand;
-import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.operators.OnceOperator;
-import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
-import dev.hindsight.operators.fragment.Fragment;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Plans what runs on its own and is then joined: subqueries, with their modifiers, and SERVICE. */
-record SubqueryPlans(PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot) {
+record SubqueryPlans(
+    PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot) {
   /** A subquery, joined to the rows before it. */
   Plan joined(
       Item item,
@@ -86,7 +78,9 @@ record SubqueryPlans(PlanBuilder builder, Sources sources, PlanBuilder.Mode mode
     }
     Algebra modifier = subquery.modifiers().get(depth);
     RowDemand below = SubqueryModifiers.below(modifier, demand);
-    if (!builder.isInFragment() && mode == PlanBuilder.Mode.FRAGMENTS && subquery.substituted().isEmpty()) {
+    if (!builder.isInFragment()
+        && mode == PlanBuilder.Mode.FRAGMENTS
+        && subquery.substituted().isEmpty()) {
       Plan count = quickCount(modifier, subquery.body(), demand);
       Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
       if (inStores != null) {
@@ -103,7 +97,8 @@ record SubqueryPlans(PlanBuilder builder, Sources sources, PlanBuilder.Mode mode
     Plan input = subquery(subquery, depth + 1, below, neededBelow);
     Plan plan = SubqueryModifiers.apply(modifier, input, needed);
     if (builder.isInFragment() && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
-      builder.expect(modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
+      builder.expect(
+          modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());
     }
     return demand.forgets() && !(modifier instanceof Algebra.Project)
         ? SubqueryModifiers.spilling(plan)
@@ -132,7 +127,8 @@ record SubqueryPlans(PlanBuilder builder, Sources sources, PlanBuilder.Mode mode
     boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
     RowDemand whole = new RowDemand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
     Plan merged =
-        reduction.atGateway(builder.remote(subquery.body(), parts.getFirst(), site, whole, reduction));
+        reduction.atGateway(
+            builder.remote(subquery.body(), parts.getFirst(), site, whole, reduction));
     return forgets ? SubqueryModifiers.spilling(merged) : merged;
   }
 }

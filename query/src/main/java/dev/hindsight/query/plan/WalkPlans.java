@@ -1,19 +1,12 @@
 package dev.hindsight.query.plan;
 
 import static dev.hindsight.operators.Plan.Stage.uncounted;
-import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.algebra.SizeLimit;
-import dev.hindsight.operators.OnceOperator;
-import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
-import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Plans the walk of a path's closure, and where it starts. */
 record WalkPlans(PlanBuilder builder) {
@@ -76,7 +69,8 @@ record WalkPlans(PlanBuilder builder) {
   private Plan distinctJoin(Block block, Slots given, Slots wanted) {
     Plan rows =
         new Plan.Distinct(
-            builder.block(block, new Bound(given, given, given.isEmpty()), RowDemand.all(wanted, true)),
+            builder.block(
+                block, new Bound(given, given, given.isEmpty()), RowDemand.all(wanted, true)),
             wanted.toArray());
     return given.isEmpty()
         ? new Plan.HashJoin(rows, wanted.toArray())

@@ -1,7 +1,7 @@
 package dev.hindsight.query.run;
-import dev.hindsight.core.HindsightException;
 
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;

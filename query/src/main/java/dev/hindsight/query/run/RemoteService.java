@@ -251,7 +251,9 @@ final class RemoteService {
    * other rows. A limit shows in that no answer is longer, and every count is higher.
    */
   private boolean isCut(String pattern, long rows, Deadline deadline) {
-    for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1; hasMore(pattern, rows, deadline); left--) {
+    for (int left = chooses() ? ROUNDS_AGAINST_CHANCE : 1;
+        hasMore(pattern, rows, deadline);
+        left--) {
       if (left == 0) {
         return true;
       }

@@ -1,7 +1,4 @@
 package dev.hindsight.query.run;
-import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.sparql.Queries;
-import dev.hindsight.query.Query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -15,7 +12,10 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Coverage;
+import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
