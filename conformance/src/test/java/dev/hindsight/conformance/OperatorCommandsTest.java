@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
@@ -67,6 +69,23 @@ class OperatorCommandsTest {
     }
   }
 
+  @Test
+  void aMirrorGetsItsCopyOnceItsStoreOrAnotherMirrorLeavesTheNode() throws IOException {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
+      cluster.command("add-store", "c", "--replicas=1", "--on=node-2");
+      cluster.command("add-mirror", "a=c");
+      cluster.command("add-mirror", "a=b");
+      cluster.command("drop-mirror", "a=c");
+      assertEquals(List.of("node-2"), followers("a", cluster));
+
+      cluster.command("add-replica", "a", "--on=node-2");
+      cluster.command("drop-replica", "a", "--on=node-2");
+      assertEquals(List.of("node-2"), followers("a", cluster));
+    }
+  }
+
   /** Its output fails just when it tells of the new voter. */
   private static void interruptDrain(TestCluster cluster) {
     PrintStream usual = System.out;
@@ -104,6 +123,23 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aDrainThatIsRunAgainCountsNoVoterThatAnotherDrainMade() throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      for (int added = 0; added < 4; added++) {
+        cluster.command("add-node");
+      }
+      cluster.command("add-store", "b", "--replicas=3", "--on=node-1,node-2,node-5");
+      // As a drain of node-2 leaves things if it is killed while node-3 copies.
+      cluster.command("add-replica", "b", "--on=node-3", "--read-only");
+      String note = "draining-node-2-" + shardOf("b", cluster).id();
+      Files.writeString(cluster.local().folder().resolve(note), "node-3");
+      cluster.command("drain", "node-5", "--on=node-3");
+      cluster.command("drain", "node-2", "--on=node-3,node-4");
+      assertEquals(List.of("node-1", "node-3", "node-4"), shardOf("b", cluster).voters());
+    }
+  }
+
+  @Test
   void theLastGatewayStaysThoughAnotherCommandRemovedTheOtherMeanwhile() throws Exception {
     try (TestCluster cluster =
         TestCluster.up("--replicas=1", "--ledgers=1", "--gateways=2", "--planners=1")) {
@@ -121,8 +157,9 @@ class OperatorCommandsTest {
     }
   }
 
-  @Test
-  void aDrainThatWasInterruptedEndsWithAsManyVotersAsItBeganWith() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainThatWasInterruptedEndsWithAsManyVotersAsItBeganWith(boolean split) throws Exception {
     try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
       cluster.command("add-node");
       cluster.command("add-node");
@@ -130,6 +167,9 @@ class OperatorCommandsTest {
       cluster.command("add-store", "b", "--replicas=1", "--on=node-2");
       interruptDrain(cluster);
       assertEquals(2, shardOf("b", cluster).voters().size());
+      if (split) {
+        cluster.command("split", "b");
+      }
       cluster.command("drain", "node-2", "--on=node-3,node-4");
       assertEquals(1, shardOf("b", cluster).voters().size());
     }

@@ -138,6 +138,19 @@ final class Changer implements AutoCloseable {
     }
   }
 
+  /** A node has one copy of a shard, so a mirror may have lost its own with another's. */
+  void completeMirrors() throws IOException {
+    Layout layout = operator.layout();
+    for (Store host : layout.liveStores()) {
+      if (!Mirrors.hostedBy(host.id(), operator).isEmpty()) {
+        for (String node :
+            layout.shardsOf(host.id()).stream().flatMap(shard -> shard.voters().stream()).distinct().toList()) {
+          extendMirrors(host.id(), node);
+        }
+      }
+    }
+  }
+
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
   void extendMirrors(int host, String node) throws IOException {
     Layout layout = operator.layout();
@@ -149,7 +162,9 @@ final class Changer implements AutoCloseable {
             amend(new LayoutChange.AddMirrorCopy(shard.id(), node, host));
             System.out.println(node + " mirrors " + nameOf(shard) + ".");
           }
-          awaitCopy(shard, node);
+          if (operator.report(node).state().answers()) {
+            awaitCopy(shard, node);
+          }
         }
       }
     }
@@ -176,6 +191,7 @@ final class Changer implements AutoCloseable {
 
   void dropCopy(Shard shard, String node) throws IOException {
     requireOthers(operator.layout().shard(shard.id()), node);
+    Mirrors.noteAll(operator);
     amend(new LayoutChange.DropNode(shard.id(), node));
     System.out.println(node + " no longer holds " + nameOf(shard) + ".");
   }
@@ -223,7 +239,7 @@ final class Changer implements AutoCloseable {
     return List.copyOf(reports.values());
   }
 
-  private void awaitCopy(Shard shard, String node) throws IOException {
+  void awaitCopy(Shard shard, String node) throws IOException {
     await(
         node + " to catch up with " + nameOf(shard),
         CATCH_UP_LIMIT,

@@ -52,6 +52,10 @@ final class DrainCommand extends ChangeCommand {
       while (!held(changer).isEmpty()) {
         moveAll(changer);
       }
+      for (Shard shard : changer.operator().layout().shards()) {
+        note(changer).end(shard);
+      }
+      changer.completeMirrors();
       TextFiles.writePrivate(drainedMark(changer, name), "");
     }
     System.out.println(name + " holds nothing.");
@@ -80,7 +84,10 @@ final class DrainCommand extends ChangeCommand {
       if (shard.voters().contains(name)) {
         String target = target(changer, shard, shard.voters());
         Usage.require(target != null, "no other node can take a copy; add one");
-        changer.addCopy(current(changer, shard), requireNonNull(target), true);
+        changer.beginCopy(current(changer, shard), requireNonNull(target));
+        changer.awaitCopy(shard, target);
+        note(changer).beforeItVotes(shard, target);
+        changer.finishCopy(current(changer, shard), target, true);
         drop(changer, shard);
       }
     }
@@ -126,29 +133,27 @@ final class DrainCommand extends ChangeCommand {
 
   private void drop(Changer changer, Shard shard) throws IOException {
     changer.dropCopy(shard, name);
-    Files.deleteIfExists(moveFile(changer, shard));
+    note(changer).end(shard);
   }
 
-  /** Names where a copy is going, so that a run after an interruption adds no second one. */
-  private Path moveFile(Changer changer, Shard shard) {
-    return file(changer, "draining-%s-%d".formatted(name, shard.id()));
+  private MoveNote note(Changer changer) {
+    return new MoveNote(changer.cluster().folder(), name);
   }
 
   private @Nullable String target(Changer changer, Shard shard, List<String> taken)
       throws IOException {
-    Path file = moveFile(changer, shard);
-    String begun = Files.exists(file) ? TextFiles.read(file) : "";
-    if (shard.nodes().contains(begun)
+    String begun = note(changer).target(shard, changer.operator().layout());
+    if (!begun.isEmpty()
         && (on.isEmpty() || on.contains(begun))
         && changer.operator().report(begun).state().answers()) {
       return begun;
     }
     String chosen = choose(changer, shard, taken);
     if (chosen != null) {
-      if (shard.nodes().contains(begun)) {
+      if (!begun.isEmpty()) {
         changer.dropCopy(shard, begun);
       }
-      TextFiles.writePrivate(file, chosen);
+      note(changer).begin(shard, chosen);
     }
     return chosen;
   }

@@ -88,6 +88,7 @@ final class StoreCommands {
       changer.amend(new LayoutChange.DropStore(name));
       Mirrors.forget(
           each -> each.store().equals(name) || each.host().equals(name), changer.operator());
+      changer.completeMirrors();
       Layout layout = changer.operator().layout();
       nodes.removeIf(node -> !layout.shardsOn(node).isEmpty());
       System.out.println(
@@ -142,6 +143,14 @@ final class StoreCommands {
       for (Shard shard : held) {
         changer.dropCopy(shard, on);
       }
+      if (held.stream().noneMatch(this::isMirroredHere)) {
+        changer.completeMirrors();
+      }
+    }
+
+    private boolean isMirroredHere(Shard shard) {
+      return shard.followers().stream()
+          .anyMatch(copy -> copy.node().equals(on) && copy.hostStore() != shard.store());
     }
   }
 
@@ -176,6 +185,7 @@ final class StoreCommands {
       for (Shard shard : changer.shards(mirror.store(), null)) {
         changer.requireUp(shard);
       }
+      Mirrors.noteAll(changer.operator());
       changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
       Mirrors.note(mirror, changer.operator());
       changer.awaitStore(mirror.store());
@@ -193,6 +203,7 @@ final class StoreCommands {
       ClusterConfig.Mirror mirror = ClusterConfig.Mirror.parse(pair);
       changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
       Mirrors.forget(mirror::equals, changer.operator());
+      changer.completeMirrors();
       System.out.println(mirror.host() + " does not mirror " + mirror.store() + ".");
     }
   }
