@@ -3,7 +3,7 @@
 import { call, json, token } from "./api.js";
 import { byId, html } from "./dom.js";
 import { show } from "./redraw.js";
-import { carryingUnsettled } from "./updates.js";
+import { carryingUnsettled, updates } from "./updates.js";
 
 const PAUSE_MILLIS = 2000;
 const SILENCE_MILLIS = 3000;
@@ -13,6 +13,7 @@ const SURVEY_MILLIS = 15_000;
 let gateways = [];
 let askedWith;
 let silent = false;
+let reported;
 
 async function learnGateways() {
   const asker = token();
@@ -26,12 +27,16 @@ async function learnGateways() {
 }
 
 function report(state, kind, detail) {
+  reported = [state, kind, detail];
   Object.assign(byId("health"), { textContent: state, className: `chip ${kind}`, title: detail });
   const others = kind === "bad" ? gateways.filter((url) => url !== location.origin) : [];
   const links = others.map((url) => [" ", html("a", { href: `${url}/${carryingUnsettled() ?? location.hash}` }, url)]);
   show(byId("outage"), html("span", {}, detail, others.length > 0 && " Other gateways:", links));
   byId("outage").hidden = !detail;
 }
+
+// The links carry the keys of updates.
+updates.addEventListener("change", () => reported && report(...reported));
 
 /** Readiness may take seconds in an outage, so liveness is asked on its own. */
 async function checkAlive() {

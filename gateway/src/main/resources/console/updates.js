@@ -16,6 +16,9 @@ const OTHER_TOKEN =
 const sent = new Set();
 let last;
 
+/** Fires "change" when an update is sent or ends. */
+export const updates = new EventTarget();
+
 /** Stands for a text that is too long to store, or secret. The gateway refuses a key with another text. */
 function print(text) {
   let hash = 0;
@@ -46,6 +49,7 @@ export async function sendUpdate(text, signal) {
   const key = earlier?.key ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
   localStorage.setItem(entry, JSON.stringify({ key, sender, text: text.slice(0, SHOWN_CHARACTERS + 1) }));
   sent.add(text);
+  updates.dispatchEvent(new Event("change"));
   try {
     const response = await call("update", { ...form({ update: text }), headers: { "Idempotency-Key": key }, signal });
     localStorage.removeItem(entry);
@@ -60,6 +64,7 @@ export async function sendUpdate(text, signal) {
     throw new Error(`${signal.aborted ? "Stopped waiting" : failure.message}. ${ADVICE}`);
   } finally {
     sent.delete(text);
+    updates.dispatchEvent(new Event("change"));
     last = { text, asked: performance.now() };
   }
 }

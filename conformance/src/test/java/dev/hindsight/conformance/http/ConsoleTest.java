@@ -173,6 +173,18 @@ class ConsoleTest extends OnSmallCluster {
   }
 
   @Test
+  void theLinkToAnotherGatewayHasAnUpdatesKeyFromTheMomentItIsSent() {
+    browser.awaitText("#health", "ready");
+    browser.script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))");
+    browser.awaitText("#outage a", "127.0.0.1:1");
+    browser.script("window.fetch = () => new Promise(() => {})");
+    write("INSERT DATA { [] <urn:p> 1 }");
+    browser.click("Run");
+    browser.awaitText("#outage a[href*=unsettled]", "127.0.0.1:1");
+    browser.script("localStorage.clear()");
+  }
+
+  @Test
   void aLinkTakesTheOldResultAwayAndLeavesTheDraftAtHand() {
     submit("Run", "INSERT DATA { <urn:s> <urn:p> 1 }", "Committed");
     browser.script("location.hash = '#query/' + encodeURIComponent('ASK { ?linked ?p ?o }')");
