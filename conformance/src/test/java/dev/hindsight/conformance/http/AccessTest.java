@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -226,7 +228,13 @@ class AccessTest extends OnSmallCluster {
   }
 
   @Test
-  void anotherAdministratorCanRevokeTheRootToken() {
+  void anotherAdministratorCanRevokeTheRootToken(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      revokeRootIn(own);
+    }
+  }
+
+  private static void revokeRootIn(SmallCluster cluster) {
     Client here = cluster.gateway("leaked", List.of(), List.of()).token("leaked");
     Client there = cluster.gateway("leaked", List.of(), List.of());
     assertEquals("409 CONFLICT", here.send("DELETE", "/tokens/root").problem());
@@ -251,6 +259,6 @@ class AccessTest extends OnSmallCluster {
     assertEquals("401 UNAUTHENTICATED", here.update("INSERT DATA { <urn:s> <urn:p> 1 }").problem());
     heir.send("DELETE", "/tokens/of-a").ok();
     // A gateway that is configured with a new root token takes that one.
-    root.send("DELETE", "/tokens/heir").ok();
+    cluster.gateway("new", List.of(), List.of()).token("new").send("DELETE", "/tokens/heir").ok();
   }
 }

@@ -175,6 +175,8 @@ class CallersTest extends OnSmallCluster {
     await(() -> brief.query(ASK).status() == 401);
     assertTrue(brief.query(ASK).body().contains("expired"));
     make(root, "brief", "").query(ASK).ok();
+    // This gateway's clock may be wrong, so the entry stays.
+    assertTrue(brief.query(ASK).body().contains("expired"));
     for (String bad : List.of("0s", "soon", "2001-01-01T00:00:00Z")) {
       assertEquals("400 BAD_REQUEST", order(root, "bad", ", 'expires': '" + bad + "'").problem());
     }

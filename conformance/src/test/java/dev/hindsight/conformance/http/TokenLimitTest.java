@@ -41,6 +41,10 @@ class TokenLimitTest extends OnSmallCluster {
     anonymous.token("t10000").query("ASK {}").ok();
     assertEquals(LIMIT, root.get("/tokens").json().get("tokens").size());
 
+    String expired = "{\"name\":\"t1\",\"read\":[\"a\"],\"write\":[],\"admin\":[],\"endSecond\":1}";
+    ledger.amend(new Change.Setting(stored(1).key(), expired)).join();
+    create(root, "in-its-place").ok();
+
     assertEquals("LIMIT_EXCEEDED", create(root, "more").json().get("code").asText());
     heir.send("DELETE", "/tokens/root").ok();
     assertEquals("401 UNAUTHENTICATED", root.query("ASK {}").problem());

@@ -36,8 +36,8 @@ public final class Callers {
     this.ledger = ledger;
     this.rootHash = rootHash;
     this.policies = policies;
-    tokens = new Tokens(ledger, rootHash);
     mark = new AccessMark(folder.resolve("access-mark"), ledger);
+    tokens = new Tokens(ledger, rootHash, folder);
     users = new Users(ledger);
     rootRevocation =
         rootHash == null ? null : new RootRevocation(folder.resolve("revoked-root"), rootHash);
@@ -45,6 +45,7 @@ public final class Callers {
 
   /** Keeps what must outlast the gateway's process. It blocks. */
   public void heard(Catalog catalog) {
+    tokens.heard(catalog);
     if (rootRevocation != null && tokens.isRootRevoked(catalog)) {
       rootRevocation.note();
     }

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
@@ -52,15 +53,36 @@ public final class Tokens {
 
   private final LedgerClient ledger;
   private final @Nullable String rootHash;
+  private final @Nullable RootTerm rootTerm;
   private final Cache<String, Token> parsed =
       Caffeine.newBuilder().maximumSize(2 * MAX_TOKENS).executor(Runnable::run).build();
 
-  Tokens(LedgerClient ledger, @Nullable String rootHash) {
+  /** The folder is the gateway's own. */
+  Tokens(LedgerClient ledger, @Nullable String rootHash, Path folder) {
     this.ledger = ledger;
     this.rootHash = rootHash;
+    rootTerm = rootHash == null ? null : new RootTerm(folder.resolve("root-term"), rootHash);
+    if (rootTerm != null) {
+      ledger.listen(rootTerm);
+    }
+  }
+
+  /** Keeps the root token's term, and once that is over has every gateway refuse it. It blocks. */
+  void heard(Catalog catalog) {
+    if (rootTerm != null && rootHash != null) {
+      rootTerm.note();
+      if (rootTerm.isOver(catalog) && !isListedAsRevoked(catalog)) {
+        // If that fails, the next news repeats it.
+        var _ = ledger.amend(revokingRoot(rootHash));
+      }
+    }
   }
 
   boolean isRootRevoked(Catalog catalog) {
+    return isListedAsRevoked(catalog) || (rootTerm != null && rootTerm.isOver(catalog));
+  }
+
+  private boolean isListedAsRevoked(Catalog catalog) {
     return catalog.settings().containsKey(REVOKED_ROOT_PREFIX + rootHash);
   }
 
@@ -105,10 +127,10 @@ public final class Tokens {
     return hashes;
   }
 
-  /** The tokens that the caller administers in full. */
+  /** The tokens that hold, and that the caller administers in full. */
   public List<Map<String, Object>> list(Rights rights, Catalog catalog) {
     return all(catalog).values().stream()
-        .filter(token -> isAdministered(token, rights, catalog))
+        .filter(token -> !token.hasExpired() && isAdministered(token, rights, catalog))
         .sorted(Comparator.comparing(Token::name))
         .map(Token::describe)
         .toList();
@@ -163,7 +185,10 @@ public final class Tokens {
                 .anyMatch(other -> other != null && other.name().equals(name)));
   }
 
-  /** Checks the name and the limits, and removes some entries that no longer serve. */
+  /**
+   * Checks the name and the limits, and removes some entries that no longer serve. Since this
+   * gateway's clock may be wrong, expired ones go only when room is short, the earliest first.
+   */
   private void makeRoom(String name, Catalog catalog) {
     Map<String, Token> all = all(catalog);
     Set<@Nullable String> parents = new HashSet<>();
@@ -172,13 +197,19 @@ public final class Tokens {
     boolean taken = name.equals(Grant.ROOT.name());
     for (Map.Entry<String, Token> entry : all.entrySet()) {
       Token token = entry.getValue();
-      if (token.hasExpired()
-          || (token.parent() != null && ancestors(token, catalog) == null)
+      if ((token.parent() != null && ancestors(token, catalog) == null)
           || !(token.hasRights() || parents.contains(entry.getKey()))) {
-        dead.add(token.name().equals(name) ? 0 : dead.size(), entry.getKey());
+        dead.add(entry.getKey());
       } else {
-        taken |= token.hasRights() && token.name().equals(name);
+        taken |= token.hasRights() && !token.hasExpired() && token.name().equals(name);
       }
+    }
+    long characters = catalog.settings().values().stream().mapToLong(String::length).sum();
+    if (dead.isEmpty() && (all.size() >= MAX_TOKENS || characters >= MAX_CHARACTERS / 10 * 9)) {
+      all.entrySet().stream()
+          .filter(entry -> entry.getValue().hasExpired())
+          .sorted(Comparator.comparing(entry -> Objects.requireNonNull(entry.getValue().endSecond())))
+          .forEach(entry -> dead.add(entry.getKey()));
     }
     if (taken) {
       throw new HindsightException(ErrorCode.CONFLICT, "there is already a token named " + name);
@@ -196,7 +227,7 @@ public final class Tokens {
                 .toArray(CompletableFuture<?>[]::new)));
     requireWithin(all.size() - swept.size() < MAX_TOKENS, "the limit is 16,000 tokens");
     requireWithin(
-        catalog.settings().values().stream().mapToLong(String::length).sum() < MAX_CHARACTERS,
+        characters < MAX_CHARACTERS,
         "the tokens' lists of stores are over the limit of 8 MiB");
   }
 
@@ -215,6 +246,7 @@ public final class Tokens {
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
       }
+      set(RootTerm.next());
       set(revokingRoot(rootHash));
       return;
     }
