@@ -83,6 +83,15 @@ public final class GraphHomes {
     return listed;
   }
 
+  /** A store's graphs that are older than another store's claim on their names. */
+  public List<Term> listedDespiteClaims(int store) {
+    GraphHomes bare = new GraphHomes(HashTreePMap.empty(), claims, 0);
+    return listed.entrySet().stream()
+        .filter(name -> name.getValue() == store && bare.home(name.getKey()) != NONE)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   public List<Claim> claims() {
     return List.copyOf(claims.values());
   }

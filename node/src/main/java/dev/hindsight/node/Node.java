@@ -169,7 +169,7 @@ public final class Node {
                     data.resolve(STAGE_FOLDER),
                     venue == Venue.OWN_MACHINE,
                     config.nodes().size()));
-        waits.add(() -> warming.holdsBack() ? Stream.of("gateway: warming up") : Stream.empty());
+        waits.add(warming::waits);
       }
     }
     Optional<Instant> certificatesEnd =

@@ -1,5 +1,6 @@
 package dev.hindsight.node;
 
+import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Folders;
 import dev.hindsight.gateway.Gateway;
@@ -80,6 +81,13 @@ final class Warming implements AutoCloseable {
   /** Whether the gateway should not be sent traffic yet. */
   boolean holdsBack() {
     return isCold() || gateway.isRepairing();
+  }
+
+  /** What keeps it from that. */
+  Stream<String> waits() {
+    return gateway.isRepairing()
+        ? Stream.of("gateway: searching stores for graphs after an upgrade; its log says more")
+        : isCold() ? Stream.of("gateway: warming up") : Stream.empty();
   }
 
   private boolean isCold() {

@@ -25,7 +25,7 @@ final class Homes {
     String name = write.stores().named();
     newGraphStore = name == null ? 0 : storeNamed(name);
     namesStore = name != null;
-    yielding = write.stores().yielding();
+    yielding = write.stores().repair().yielding();
     write.homes().forEach(this::assign);
   }
 

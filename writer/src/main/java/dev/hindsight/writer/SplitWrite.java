@@ -1,5 +1,7 @@
 package dev.hindsight.writer;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -87,8 +89,8 @@ final class SplitWrite {
     homes = new Homes(catalog, write);
     stores = write.stores();
     homes.assigned().forEach((graph, store) -> record.graph(graph, relyOn(graph, allowed(store))));
-    homes.assigned().keySet().stream().filter(homes::moves).forEach(this::move);
-    BitSet.valueOf(new long[] {stores.emptied() | stores.tidied()}).stream().forEach(record::tidy);
+    repair(stores.repair());
+    storesIn(stores.emptied() | stores.repair().tidied()).forEach(record::tidy);
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
     long clearedStores = 0;
     boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
@@ -170,18 +172,39 @@ final class SplitWrite {
     return store;
   }
 
+  private static IntStream storesIn(long mask) {
+    return BitSet.valueOf(new long[] {mask}).stream();
+  }
+
+  private void repair(Write.Repair repair) {
+    if (repair.equals(Write.Repair.NONE)) {
+      return;
+    }
+    Map<Integer, List<Term>> taken =
+        homes.assigned().keySet().stream()
+            .filter(homes::moves)
+            .collect(Collectors.groupingBy(catalog::home, TreeMap::new, Collectors.toList()));
+    taken.forEach(this::take);
+    if (!repair.evicted().isEmpty()) {
+      storesIn(repair.tidied()).forEach(store -> take(store, repair.evicted()));
+    }
+  }
+
   /**
-   * Takes a graph from its store. To the catalog that is an emptying, which keeps all its prefixes:
+   * Takes graphs from a store. To the catalog that is an emptying, which keeps all its prefixes:
    * nothing else lets a home change, and has serving copies built again.
    */
-  private void move(Term graph) {
-    int from = catalog.home(graph);
-    layout.shardsOf(from).forEach(shard -> draft(shard).cleared.add(graph));
+  private void take(int from, List<Term> graphs) {
+    layout.shardsOf(from).forEach(shard -> draft(shard).cleared.addAll(graphs));
     record.empty(from).surveyed(Set.of(from), GraphHomes.EMPTY);
     if (!catalog.mayHoldStrays(from)) {
       record.tidy(from);
     }
     catalog.homes().claims().stream().filter(claim -> claim.store() == from).forEach(record::claim);
+    // Its names under another store's prefix would give way to that.
+    catalog.homes().listedDespiteClaims(from).stream()
+        .filter(graph -> !homes.assigned().containsKey(graph))
+        .forEach(graph -> record.graph(graph, from));
   }
 
   private int allowed(int store) {

@@ -37,16 +37,25 @@ public record Write(
    * @param emptied the mask of those whose graphs are all cleared, without being named
    * @param bulk the mask of those in which the cleared graphs are large
    * @param allowed the mask of those that it may change. Any other is {@code FORBIDDEN}
-   * @param yielding the mask of those that give up, with all its quads, any graph that the write's
-   *     homes assign to another
-   * @param tidied the mask of those that the write leaves with no stray graph
    */
   public record Stores(
-      @Nullable String named, long emptied, long bulk, long allowed, long yielding, long tidied) {}
+      @Nullable String named, long emptied, long bulk, long allowed, Repair repair) {}
+
+  /**
+   * What only the repair of stray graphs does.
+   *
+   * @param yielding the mask of the stores that give up, with all its quads, any graph that the
+   *     write's homes assign to another
+   * @param tidied the mask of those that the write leaves with no stray graph
+   * @param evicted graphs that live elsewhere, and are cleared from the tidied stores
+   */
+  public record Repair(long yielding, long tidied, List<Term> evicted) {
+    static final Repair NONE = new Repair(0, 0, List.of());
+  }
 
   public static Write of(List<Term> clearedGraphs, List<Quad> deletes, List<Quad> inserts) {
     return new Write(
-        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1, 0, 0), null, "");
+        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1, Repair.NONE), null, "");
   }
 
   public long emptiedStores() {
@@ -56,30 +65,30 @@ public record Write(
   public Write emptying(long mask) {
     return with(
         new Stores(
-            stores.named, mask, stores.bulk, stores.allowed, stores.yielding, stores.tidied));
+            stores.named, mask, stores.bulk, stores.allowed, stores.repair));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
     return with(
         new Stores(
-            store, stores.emptied, stores.bulk, stores.allowed, stores.yielding, stores.tidied));
+            store, stores.emptied, stores.bulk, stores.allowed, stores.repair));
   }
 
   public Write bulkIn(long mask) {
     return with(
         new Stores(
-            stores.named, stores.emptied, mask, stores.allowed, stores.yielding, stores.tidied));
+            stores.named, stores.emptied, mask, stores.allowed, stores.repair));
   }
 
   public Write allowedIn(long mask) {
     return with(
         new Stores(
-            stores.named, stores.emptied, stores.bulk, mask, stores.yielding, stores.tidied));
+            stores.named, stores.emptied, stores.bulk, mask, stores.repair));
   }
 
-  public Write repairing(long yielding, long tidied) {
+  public Write repairing(Repair repair) {
     return with(
-        new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, yielding, tidied));
+        new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, repair));
   }
 
   private Write with(Stores other) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hindsight.catalog.Catalog;
@@ -194,6 +195,73 @@ class GraphHomesTest {
     client.update("DROP GRAPH <urn:doc:1> ; DROP GRAPH <urn:doc:2>").ok();
     assertEquals(List.of(), client.quads());
     assertFalse(cluster.ledger().snapshot().join().mayHoldStrays(1));
+  }
+
+  private void restart() throws Exception {
+    cluster.close();
+    start();
+  }
+
+  @Test
+  void takingAStrayBackLeavesTheOtherGraphsOfThatStoreTheirHome() throws Exception {
+    insert(client, "", "urn:lab:old").ok();
+    LedgerClient ledger = cluster.ledger();
+    ledger.amend(new LayoutChange.AddStore("lab", List.of(List.of("b")))).join();
+    client.send("POST", "/claim?store=lab&prefix=urn:lab:").ok();
+    client.send("POST", "/claim?store=a&prefix=urn:main:").ok();
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    losePrefixesOfB();
+    insert(client, "", "urn:doc:1").ok();
+    restart();
+    assertEquals(List.of("urn:s"), client.rows("SELECT ?s { GRAPH <urn:lab:old> { ?s ?p ?o } }"));
+  }
+
+  @Test
+  void aStrayWhoseNameAThirdStoreHasFilledGetsAnotherAndKeepsItsReaders() throws Exception {
+    cluster.ledger().amend(new LayoutChange.AddStore("lab", List.of(List.of("b")))).join();
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    insert(client, "", "urn:doc:2").ok();
+    losePrefixesOfB();
+    client
+        .send("POST", "/load?store=lab&graph=urn:doc:1", "text/turtle", "<urn:lab> <urn:p> 1 .")
+        .ok();
+    restart();
+    assertEquals(List.of(2L, 1L), List.of(quadsOf(client, "b"), quadsOf(client, "lab")));
+    assertEquals(
+        List.of("urn:doc:1,urn:lab", "urn:doc:2,urn:s", "urn:recovered:b:urn%3Adoc%3A1,urn:s"),
+        client.rows("SELECT ?g ?s { GRAPH ?g { ?s ?p ?o } }"));
+    replaceB("<urn:new> <urn:p> <urn:o> .");
+    assertEquals(2, client.quads().size());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aStoreThatGaveAStrayBackCanBeRolledBackToBeforeThat() throws Exception {
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    losePrefixesOfB();
+    long good = version(insert(client, "", "urn:doc:1"));
+    client.send("POST", "/load?store=a", "text/turtle", OnSmallCluster.numbered(3000)).ok();
+    restart();
+    client.send("POST", "/rollback?store=a&to=" + good).ok();
+  }
+
+  @Test
+  void aGatewayThatWaitsForAStoreToSearchSaysWhich() throws Exception {
+    claim();
+    insert(client, "", "urn:doc:1").ok();
+    losePrefixesOfB();
+    cluster.networks.stop("b");
+    Client later = cluster.unreadyGateway(null, List.of(), List.of());
+    long start = System.nanoTime();
+    do {
+      Client.Reply refusal = later.get("/data?graph=urn:doc:1");
+      assertEquals("503 NOT_READY", refusal.problem());
+      assertTrue(refusal.body().contains("store b"), refusal.body());
+    } while (System.nanoTime() - start < 61_000_000_000L);
+    assertEquals(503, later.get("/ready?stores=any").status());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Origins;
@@ -128,7 +129,7 @@ public final class Router implements Consumer<Exchange> {
       WriteKind.administering(route, call.exchange()).check(call.exchange());
     }
     if (route.usesHomes()) {
-      strays.await(call.exchange());
+      strays.await(call.exchange(), () -> call.rights().read() == Rights.ALL);
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

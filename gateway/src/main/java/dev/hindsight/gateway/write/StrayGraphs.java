@@ -1,7 +1,14 @@
 package dev.hindsight.gateway.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.Set;
+import java.net.URLEncoder;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
@@ -46,7 +53,7 @@ public final class StrayGraphs {
   private static final Duration REQUEST_PATIENCE = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** Marks a store that has a stray left which only its operator can sort out. */
+  /** Marks a store that keeps its strays, since the catalog has no room for their names. */
   private static final String SEARCHED = "searched/v1/";
 
   private static final long RETRY_SECONDS = 2;
@@ -55,8 +62,8 @@ public final class StrayGraphs {
   private final Backend backend;
   private final EventExecutor loop;
   private final ScheduledExecutorService timer;
-  private final long startNanos = System.nanoTime();
   private volatile boolean open;
+  private volatile String obstacle = "";
 
   /** What was found in each store, so that a repair that is tried again need not read it. */
   private final Map<Store, List<Term>> found = new HashMap<>();
@@ -80,25 +87,37 @@ public final class StrayGraphs {
   /** Whether the gateway should not be called ready yet. */
   public boolean holdsBack() {
     Catalog catalog = backend.ledger().latest();
-    return catalog != null && !isOpen(catalog) && System.nanoTime() - startNanos < TURN.toNanos();
+    return catalog != null && !isOpen(catalog);
   }
 
-  /** Keeps a request from taking a stray for a graph that does not exist. */
-  public void await(Exchange exchange) {
+  /**
+   * Keeps a request from taking a stray for a graph that does not exist.
+   *
+   * @param seesAll whether the caller may know every store's name
+   */
+  public void await(Exchange exchange, BooleanSupplier seesAll) {
     if (open) {
       return;
     }
     Catalog catalog = backend.ledger().latest();
     while (catalog == null || !isOpen(catalog)) {
       if (System.nanoTime() - exchange.arrivalNanos() > REQUEST_PATIENCE.toNanos()) {
-        throw new HindsightException(
-            ErrorCode.NOT_READY, "stores are being searched for graphs after an upgrade");
+        throw new HindsightException(ErrorCode.NOT_READY, explain(catalog, seesAll.getAsBoolean()));
       }
       if (catalog != null) {
         Fiber.sleepNanos(POLL.toNanos());
       }
       catalog = exchange.await(backend.ledger().snapshot());
     }
+  }
+
+  private String explain(@Nullable Catalog catalog, boolean naming) {
+    String general = "stores are being searched for graphs after an upgrade";
+    return catalog == null || !naming
+        ? general
+        : suspects(catalog).stream()
+            .map(store -> "store " + store.name())
+            .collect(Collectors.joining(", ", general + ": ", obstacle));
   }
 
   private boolean isOpen(Catalog catalog) {
@@ -151,7 +170,11 @@ public final class StrayGraphs {
           done |= store.mask();
           continue;
         }
-        LOG.debug("Store {} will be searched later: {}", store.name(), failure.getMessage());
+        String cause = "; " + failure.getMessage();
+        if (finished && !cause.equals(obstacle)) {
+          obstacle = cause;
+          LOG.warn("Store {} cannot be searched for graphs yet{}", store.name(), cause);
+        }
         finished = false;
       }
     }
@@ -169,48 +192,61 @@ public final class StrayGraphs {
   /**
    * A stray's name may since have gone to another store. Writes that were meant for the stray went
    * to the default store, and join it. What someone has put into any other must not change its
-   * readers.
+   * readers, and so that stray gets a new name.
    */
   private void repair(Store store, List<Term> strays, Catalog catalog) {
     Map<Term, String> homes = new HashMap<>();
+    Map<Term, Term> renamed = new HashMap<>();
     List<Term> moved = new ArrayList<>();
     long yielding = 0;
-    long tidied = store.mask();
-    for (Term graph : strays) {
-      int other = catalog.home(graph);
-      if (other > 0 && other != store.id() && holdsTriples(graph, catalog)) {
-        LOG.warn(
-            "Store {} has triples of the graph {}, which lives in {}. Move or drop it there, and"
-                + " restart a gateway",
-            store.name(),
-            graph,
-            catalog.layout().store(other).name());
-        tidied = 0;
-        continue;
+    for (Term stray : strays) {
+      Term graph = stray;
+      int holder = catalog.home(stray);
+      if (holder > 0 && holder != store.id() && holdsTriples(stray, catalog)) {
+        graph = Term.iri("urn:recovered:" + store.name() + ":" + URLEncoder.encode(stray.text(), UTF_8));
+        renamed.put(stray, graph);
       }
       homes.put(graph, store.name());
+      int other = catalog.home(graph);
       if (other != GraphHomes.NONE && other != store.id()) {
         moved.add(graph);
         yielding |= 1L << other;
       }
     }
-    List<ReadSet.Entry> read = new ArrayList<>();
-    for (Term graph : moved) {
-      read.add(ReadSet.Entry.of(null, null, null).in(graph));
-      read.add(ReadSet.ofGraphIn(catalog.home(graph)));
-      // A prefix that its store claimed meanwhile would be lost.
-      read.add(ReadSet.graphNamesOf(catalog.home(graph)));
-    }
-    Write write = Write.EMPTY.withHomes(homes).repairing(yielding, tidied);
-    if (moved.isEmpty()) {
+    Write write =
+        Write.EMPTY
+            .withHomes(homes)
+            .repairing(new Write.Repair(yielding, store.mask(), List.copyOf(renamed.keySet())));
+    if (moved.isEmpty() && renamed.isEmpty()) {
       Fiber.await(backend.writer().write(write));
     } else {
-      move(moved, catalog, write.withReads(new ReadSet(catalog.version(), read, yielding)));
+      load(
+          write.withReads(readsOf(moved, renamed.keySet(), store, catalog)),
+          quads -> {
+            moved.forEach(graph -> read(graph, catalog, quads));
+            readRenamed(renamed, store, catalog, quads);
+          });
     }
-    if (tidied == 0) {
-      markSearched(store);
-    }
+    renamed.forEach(
+        (stray, graph) ->
+            LOG.warn("The triples of {} in store {} are now in {}", stray, store.name(), graph));
     LOG.info("Store {} has been searched, and {} graphs given back", store.name(), homes.size());
+  }
+
+  private static ReadSet readsOf(List<Term> moved, Set<Term> evicted, Store store, Catalog catalog) {
+    Map<Term, Integer> sources = new HashMap<>();
+    moved.forEach(graph -> sources.put(graph, catalog.home(graph)));
+    evicted.forEach(graph -> sources.put(graph, store.id()));
+    List<ReadSet.Entry> read = new ArrayList<>();
+    long stores = 0;
+    for (Map.Entry<Term, Integer> source : sources.entrySet()) {
+      read.add(ReadSet.Entry.of(null, null, null).in(source.getKey()));
+      read.add(ReadSet.ofGraphIn(source.getValue()));
+      // A prefix that its store claimed meanwhile would be lost.
+      read.add(ReadSet.graphNamesOf(source.getValue()));
+      stores |= 1L << source.getValue();
+    }
+    return new ReadSet(catalog.version(), read, stores);
   }
 
   private List<Term> straysOf(Store store, Catalog catalog) {
@@ -235,7 +271,34 @@ public final class StrayGraphs {
     return !any.isEmpty();
   }
 
-  private void move(List<Term> graphs, Catalog catalog, Write write) {
+  private void read(Term graph, Catalog catalog, Consumer<Quad> quads) {
+    select(
+        Lookups.allTriples(),
+        Lookups.only(graph),
+        catalog,
+        Query.ALL_STORES,
+        row -> quads.accept(Lookups.quad(row, graph)));
+  }
+
+  /** By its name, a stray would be looked for in the other store. */
+  private void readRenamed(Map<Term, Term> renamed, Store store, Catalog catalog, Consumer<Quad> quads) {
+    if (!renamed.isEmpty()) {
+      select(
+          Queries.parse("SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }", null),
+          Dataset.EVERYTHING,
+          catalog,
+          store.mask(),
+          row -> {
+            Term graph = renamed.get(row[3]);
+            if (graph != null) {
+              quads.accept(Lookups.quad(row, graph));
+            }
+          });
+    }
+  }
+
+  /** Commits a write with all the quads that a source gives. */
+  private void load(Write write, Consumer<Consumer<Quad>> source) {
     BulkLoad load = Fiber.await(backend.writer().beginLoad(write));
     try {
       BulkLoad.Feed feed = load.inserter();
@@ -245,19 +308,13 @@ public final class StrayGraphs {
             batch.forEach(feed::add);
             batch.clear();
           };
-      for (Term graph : graphs) {
-        select(
-            Lookups.allTriples(),
-            Lookups.only(graph),
-            catalog,
-            Query.ALL_STORES,
-            row -> {
-              batch.add(Lookups.quad(row, graph));
-              if (batch.size() == BATCH_QUADS) {
-                onWorker(pass);
-              }
-            });
-      }
+      source.accept(
+          quad -> {
+            batch.add(quad);
+            if (batch.size() == BATCH_QUADS) {
+              onWorker(pass);
+            }
+          });
       onWorker(pass);
       onWorker(feed::close);
       Fiber.await(load.commit());
