@@ -11,8 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.cli.local.AdminClient;
@@ -36,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command has done all that it reports. */
 @Timeout(400)
@@ -223,6 +223,29 @@ class OperatorCommandsTest {
         assertEquals(0, command.waitFor());
       }
       assertEquals(5, LocalCluster.open(out).names().size());
+    }
+  }
+
+  @Test
+  void aNodeIsNotRemovedAndGivenAReplicaSideBySide(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = TestCluster.up("--stores=a", "--nodes=1", "--replicas=1")) {
+      cluster.command("add-node");
+      Path dir = cluster.local().folder();
+      List<Process> commands = new ArrayList<>();
+      try (FileChannel lock = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+          FileLock _ = lock.lock()) {
+        for (String command : List.of("remove-node node-2", "add-replica a --on=node-2")) {
+          commands.add(
+              Machines.program(("cluster " + command + " --dir=" + dir).split(" "))
+                  .redirectOutput(folder.resolve("said-" + commands.size()).toFile())
+                  .start());
+          commands.getLast().waitFor(Duration.ofSeconds(8));
+        }
+      }
+      assertEquals(1, commands.getFirst().waitFor() + commands.getLast().waitFor());
+      assertEquals(
+          cluster.local().names().contains("node-2"),
+          shardOf("a", cluster).nodes().contains("node-2"));
     }
   }
 

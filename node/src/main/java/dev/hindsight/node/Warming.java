@@ -1,6 +1,5 @@
 package dev.hindsight.node;
 
-import java.util.stream.Stream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Folders;
 import dev.hindsight.gateway.Gateway;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

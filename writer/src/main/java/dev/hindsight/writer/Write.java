@@ -55,7 +55,13 @@ public record Write(
 
   public static Write of(List<Term> clearedGraphs, List<Quad> deletes, List<Quad> inserts) {
     return new Write(
-        clearedGraphs, deletes, inserts, Map.of(), new Stores(null, 0, 0, -1, Repair.NONE), null, "");
+        clearedGraphs,
+        deletes,
+        inserts,
+        Map.of(),
+        new Stores(null, 0, 0, -1, Repair.NONE),
+        null,
+        "");
   }
 
   public long emptiedStores() {
@@ -63,32 +69,23 @@ public record Write(
   }
 
   public Write emptying(long mask) {
-    return with(
-        new Stores(
-            stores.named, mask, stores.bulk, stores.allowed, stores.repair));
+    return with(new Stores(stores.named, mask, stores.bulk, stores.allowed, stores.repair));
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return with(
-        new Stores(
-            store, stores.emptied, stores.bulk, stores.allowed, stores.repair));
+    return with(new Stores(store, stores.emptied, stores.bulk, stores.allowed, stores.repair));
   }
 
   public Write bulkIn(long mask) {
-    return with(
-        new Stores(
-            stores.named, stores.emptied, mask, stores.allowed, stores.repair));
+    return with(new Stores(stores.named, stores.emptied, mask, stores.allowed, stores.repair));
   }
 
   public Write allowedIn(long mask) {
-    return with(
-        new Stores(
-            stores.named, stores.emptied, stores.bulk, mask, stores.repair));
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, mask, stores.repair));
   }
 
   public Write repairing(Repair repair) {
-    return with(
-        new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, repair));
+    return with(new Stores(stores.named, stores.emptied, stores.bulk, stores.allowed, repair));
   }
 
   private Write with(Stores other) {

@@ -121,8 +121,18 @@ final class Changer implements AutoCloseable {
   void beginCopy(Shard shard, String node) throws IOException {
     requireReplicaNode(node);
     if (!shard.nodes().contains(node)) {
-      amend(new LayoutChange.AddFollower(shard.id(), node));
+      place(new LayoutChange.AddFollower(shard.id(), node), List.of(node));
     }
+  }
+
+  /** Gives nodes a shard, under the lock that their removal takes. */
+  void place(LayoutChange change, List<String> nodes) throws IOException {
+    cluster.reconfigure(
+        present -> {
+          nodes.forEach(present::node);
+          amend(change);
+          return present;
+        });
   }
 
   void finishCopy(Shard shard, String node, boolean voting) throws IOException {
@@ -144,7 +154,10 @@ final class Changer implements AutoCloseable {
     for (Store host : layout.liveStores()) {
       if (!Mirrors.hostedBy(host.id(), operator).isEmpty()) {
         for (String node :
-            layout.shardsOf(host.id()).stream().flatMap(shard -> shard.voters().stream()).distinct().toList()) {
+            layout.shardsOf(host.id()).stream()
+                .flatMap(shard -> shard.voters().stream())
+                .distinct()
+                .toList()) {
           extendMirrors(host.id(), node);
         }
       }

@@ -230,11 +230,11 @@ final class NodeCommands {
       Usage.require(
           !node.has(Role.LEDGER) && !node.has(Role.PLANNER),
           "a ledger member or planner can be replaced, but not removed");
-      Usage.require(
-          changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
-          name + " still holds shards; drain it first");
       cluster.reconfigure(
           present -> {
+            Usage.require(
+                changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
+                name + " still holds shards; drain it first");
             Usage.require(
                 !present.namesWith(Role.GATEWAY).equals(List.of(name)),
                 name + " is the only gateway");

@@ -68,7 +68,7 @@ final class StoreCommands {
                       : on.get((shard * replicas + copy) % on.size()));
         }
       }
-      changer.amend(new LayoutChange.AddStore(name, voters));
+      changer.place(new LayoutChange.AddStore(name, voters), on);
       changer.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }

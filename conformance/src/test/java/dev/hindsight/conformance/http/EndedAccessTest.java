@@ -280,7 +280,10 @@ class EndedAccessTest {
     Client first = cluster.gateways(List.of("first"), ROOT, 0).getFirst();
     Client second = cluster.gateways(List.of("second"), "another-root", 0).getFirst();
     first.token(ROOT).query(ASK).ok();
-    second.token(make(second.token("another-root"), "heir", "admin", "*")).send("DELETE", "/tokens/root").ok();
+    second
+        .token(make(second.token("another-root"), "heir", "admin", "*"))
+        .send("DELETE", "/tokens/root")
+        .ok();
     assertEquals(401, first.token(ROOT).query(ASK).status());
     assertEquals(401, second.token("another-root").query(ASK).status());
     cluster.gateway("the-next-root", List.of(), List.of()).token("the-next-root").query(ASK).ok();

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Path;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -208,7 +208,8 @@ public final class Tokens {
     if (dead.isEmpty() && (all.size() >= MAX_TOKENS || characters >= MAX_CHARACTERS / 10 * 9)) {
       all.entrySet().stream()
           .filter(entry -> entry.getValue().hasExpired())
-          .sorted(Comparator.comparing(entry -> Objects.requireNonNull(entry.getValue().endSecond())))
+          .sorted(
+              Comparator.comparing(entry -> Objects.requireNonNull(entry.getValue().endSecond())))
           .forEach(entry -> dead.add(entry.getKey()));
     }
     if (taken) {
@@ -227,8 +228,7 @@ public final class Tokens {
                 .toArray(CompletableFuture<?>[]::new)));
     requireWithin(all.size() - swept.size() < MAX_TOKENS, "the limit is 16,000 tokens");
     requireWithin(
-        characters < MAX_CHARACTERS,
-        "the tokens' lists of stores are over the limit of 8 MiB");
+        characters < MAX_CHARACTERS, "the tokens' lists of stores are over the limit of 8 MiB");
   }
 
   private static void requireWithin(boolean within, String limit) {

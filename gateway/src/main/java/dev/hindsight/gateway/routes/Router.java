@@ -1,10 +1,10 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;

@@ -3,12 +3,6 @@ package dev.hindsight.gateway.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.net.URLEncoder;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
@@ -30,14 +24,20 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -203,7 +203,9 @@ public final class StrayGraphs {
       Term graph = stray;
       int holder = catalog.home(stray);
       if (holder > 0 && holder != store.id() && holdsTriples(stray, catalog)) {
-        graph = Term.iri("urn:recovered:" + store.name() + ":" + URLEncoder.encode(stray.text(), UTF_8));
+        graph =
+            Term.iri(
+                "urn:recovered:" + store.name() + ":" + URLEncoder.encode(stray.text(), UTF_8));
         renamed.put(stray, graph);
       }
       homes.put(graph, store.name());
@@ -233,7 +235,8 @@ public final class StrayGraphs {
     LOG.info("Store {} has been searched, and {} graphs given back", store.name(), homes.size());
   }
 
-  private static ReadSet readsOf(List<Term> moved, Set<Term> evicted, Store store, Catalog catalog) {
+  private static ReadSet readsOf(
+      List<Term> moved, Set<Term> evicted, Store store, Catalog catalog) {
     Map<Term, Integer> sources = new HashMap<>();
     moved.forEach(graph -> sources.put(graph, catalog.home(graph)));
     evicted.forEach(graph -> sources.put(graph, store.id()));
@@ -281,7 +284,8 @@ public final class StrayGraphs {
   }
 
   /** By its name, a stray would be looked for in the other store. */
-  private void readRenamed(Map<Term, Term> renamed, Store store, Catalog catalog, Consumer<Quad> quads) {
+  private void readRenamed(
+      Map<Term, Term> renamed, Store store, Catalog catalog, Consumer<Quad> quads) {
     if (!renamed.isEmpty()) {
       select(
           Queries.parse("SELECT ?s ?p ?o ?g { GRAPH ?g { ?s ?p ?o } }", null),
