@@ -41,6 +41,7 @@ final class Controls {
       cell.study.history = new ClassHistory();
       cell.study.restart();
       cell.study.revoked = false;
+      cell.study.contested = false;
       cell.study.panel.clear();
       cell.fanOuts = Map.of();
       cell.forgetHeavy();

@@ -38,7 +38,7 @@ final class Execution {
   /** On a copy a join finds its own order, so a run that is merely heavy would gain nothing. */
   private static final double LEAST_ON_COPY_MICROS = 100_000;
 
-  /** Likewise across stores for a plan with detours, unless a proven plan waits in reserve. */
+  /** Likewise across stores for a plan with detours. */
   private static final double LEAST_RACING_MICROS = 40_000;
 
   private final QueryEngine engine;
@@ -110,7 +110,7 @@ final class Execution {
     if (ShapeClass.isOnCopy(cell.shapeClass())) {
       return LEAST_ON_COPY_MICROS;
     }
-    return plan.detours() != null && selection.reserve() == null ? LEAST_RACING_MICROS : 0;
+    return plan.detours() != null ? LEAST_RACING_MICROS : 0;
   }
 
   /** Returns a higher budget to go on with, or 0 to start again with a better plan. */
@@ -158,10 +158,6 @@ final class Execution {
             .given(Beliefs.observed(plan.choices(), run));
     Estimates estimates = beliefs.likeliest();
     Catalog catalog = query.catalog();
-    PreparedPlan reserve = selection.reserve();
-    if (reserve != null && !abandoned.containsKey(reserve.choices().id())) {
-      return reserve.choices();
-    }
     Choices current = cell.cost(catalog, estimates, plan.choices());
     Choices best =
         Stream.of(

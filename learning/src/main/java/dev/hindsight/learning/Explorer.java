@@ -104,7 +104,7 @@ final class Explorer {
     long start = System.nanoTime();
     waiting.forEach(turns::catchUp);
     waiting.removeIf(cell -> !isDue(cell));
-    while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS) {
+    do {
       Cell cell =
           waiting.stream()
               .filter(candidate -> !candidate.study.onTrial && turns.isMine(candidate, start))
@@ -115,7 +115,7 @@ final class Explorer {
       }
       waiting.remove(cell);
       search(cell);
-    }
+    } while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS);
   }
 
   private void deposit(double micros) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lease is renewed by whichever gateway's turn comes first, and that one tells the rest. So
  * each shape has an owner, and when the owner is dead or sees none of its traffic, the next steps
- * in. A class that is {@linkplain Cell#mixed mixed} is renewed by each gateway for itself.
+ * in. A gateway renews for itself a class that is {@linkplain Cell#mixed mixed}, and one for which
+ * it may not {@linkplain Lease#mayTrustOthers trust others}.
  */
 final class Guard {
   private static final int MAX_RUNNING = 16;
@@ -45,7 +47,11 @@ final class Guard {
   private final Selector selector;
   private final TrialRunner laboratory;
   private final LogClient log;
+  private final LongSupplier nanoTime;
   private final Set<Cell> waiting = new HashSet<>();
+
+  /** Those whose trial is due. A rare class's plan must lapse before its next query, not after. */
+  private final Set<Cell> unchecked = new HashSet<>();
 
   /** When plans last passed a trial anywhere, for classes that this gateway had not met by then. */
   private final Cache<Leased, Long> unmet =
@@ -64,41 +70,58 @@ final class Guard {
       Decisions decisions,
       Selector selector,
       TrialRunner laboratory,
-      LogClient log) {
+      LogClient log,
+      LongSupplier nanoTime) {
     this.peers = peers;
     this.shapes = shapes;
     this.decisions = decisions;
     this.selector = selector;
     this.laboratory = laboratory;
     this.log = log;
+    this.nanoTime = nanoTime;
   }
 
   void onTraffic(Cell cell, long nowNanos) {
     Selection selection = cell.selected();
     Study study = cell.study;
-    // A shape that is asked once needs no lease. One that comes back does.
-    if (guarded(selection) == null || study.queries < 2) {
+    // A plan that the model gave to a shape that is asked once needs no lease.
+    boolean askedOnce = !study.hasMetGuard && study.queries < 2;
+    study.hasMetGuard = true;
+    if (guarded(selection) == null
+        || (askedOnce && decisions.current(cell.shape.id, cell.key) == null)) {
       return;
     }
     Long passedNanos =
         unmet.asMap().remove(new Leased(cell.shape.id, cell.key, selection.plan().id()));
     if (passedNanos != null && study.lease.remainingNanos(nowNanos) == 0) {
-      study.lease.renew(passedNanos);
+      study.lease.renewOnTrust(passedNanos);
     }
     if (study.lease.onTraffic(nowNanos, turn(cell))
         && !study.panel.isEmpty()
         && waiting.size() < MAX_WAITING) {
       waiting.add(cell);
     }
-    if (selection.isLearned() && study.lease.hasLapsed(nowNanos)) {
-      lapses++;
-      cell.update(
-          current ->
-              current
-                  .toBaseline("the lease of plan " + selection.plan().id() + " ran out")
-                  .reserving(selection.plan())
-                  .expecting(selection.forecast()));
+    if (!lapseIfOverdue(cell, nowNanos) && unchecked.size() < MAX_WAITING) {
+      unchecked.add(cell);
     }
+  }
+
+  /** Returns whether the class now runs no plan whose trial is due. */
+  private boolean lapseIfOverdue(Cell cell, long nowNanos) {
+    Selection selection = cell.selected();
+    if (!selection.isLearned() || selection.pinned() || !cell.study.lease.isDue()) {
+      return true;
+    }
+    if (!cell.study.lease.hasLapsed(nowNanos)) {
+      return false;
+    }
+    lapses++;
+    cell.update(
+        current ->
+            current
+                .toBaseline("the lease of plan " + selection.plan().id() + " ran out")
+                .reserving(selection.plan()));
+    return true;
   }
 
   /**
@@ -106,7 +129,8 @@ final class Guard {
    * users do not feel them, unless leases would lapse for that.
    */
   void advance() {
-    long now = System.nanoTime();
+    long now = nanoTime.getAsLong();
+    unchecked.removeIf(cell -> lapseIfOverdue(cell, now));
     long urgent =
         waiting.stream().filter(cell -> cell.study.lease.nanosToLapse(now) < URGENT_NANOS).count();
     while (running < Math.min(MAX_RUNNING, 1 + urgent / URGENT_PER_TRIAL)) {
@@ -156,7 +180,8 @@ final class Guard {
     KnownShape shape = shapes.apply(decision.shape());
     if (leased && (shape == null || !shape.cells.containsKey(decision.shapeClass()))) {
       unmet.put(
-          new Leased(decision.shape(), decision.shapeClass(), decision.plan()), System.nanoTime());
+          new Leased(decision.shape(), decision.shapeClass(), decision.plan()),
+          nanoTime.getAsLong());
     }
     if (shape == null || !holds(decision)) {
       return;
@@ -165,19 +190,55 @@ final class Guard {
       boolean concerned =
           cell.key == decision.shapeClass() || decision.shapeClass() == Decisions.WHOLE_SHAPE;
       Selection selection = cell.selection.get();
-      if (!concerned || selection == null) {
-        continue;
+      if (concerned && selection != null) {
+        follow(
+            cell,
+            selection,
+            decision,
+            isNews,
+            leased && (here || trusts(cell, decision, isNews)),
+            here);
       }
-      boolean runsAnother = !selection.pinned() && !selection.plan().id().equals(decision.plan());
-      boolean vouched = leased && (here || !cell.mixed);
-      if (isNews || (vouched && !decision.isBaseline() && runsAnother)) {
-        cell.update(current -> selector.decided(cell, current));
-        cell.study.lease.probation();
-        cell.study.queriesOfThisPlan = 0;
-        cell.rare = true;
-      }
-      if (vouched && cell.selected().plan().id().equals(decision.plan())) {
-        cell.study.lease.renew(System.nanoTime());
+    }
+  }
+
+  /** Whether another gateway's trial stands for one here. */
+  private static boolean trusts(Cell cell, Decision decision, boolean isNews) {
+    PreparedPlan guarded = guarded(cell.selected());
+    boolean isRenewal = !isNews && guarded != null && guarded.id().equals(decision.plan());
+    return !cell.mixed
+        && (!isRenewal
+            || (cell.study.lease.mayTrustOthers()
+                && (cell.selected().isLearned() || !cell.study.contested)));
+  }
+
+  private void follow(
+      Cell cell, Selection old, Decision decision, boolean isNews, boolean vouched, boolean here) {
+    Study study = cell.study;
+    long now = nanoTime.getAsLong();
+    if (isNews && decision.isBaseline() && old.isLearned() && !old.pinned()) {
+      study.contested = true;
+      study.panel.dropOld(now); // On those, the plan might win again.
+    }
+    boolean runsAnother = !old.pinned() && !old.plan().id().equals(decision.plan());
+    if (isNews || (vouched && !decision.isBaseline() && runsAnother)) {
+      cell.update(
+          current -> {
+            Selection next = selector.decided(cell, current);
+            return here || !study.contested || !next.isLearned() || next.pinned()
+                ? next
+                : next.toBaseline("plan " + next.plan().id() + " awaits a trial on this gateway")
+                    .reserving(next.plan());
+          });
+      study.lease.probation();
+      study.queriesOfThisPlan = 0;
+      cell.rare = true;
+    }
+    if (vouched && cell.selected().plan().id().equals(decision.plan())) {
+      if (here) {
+        study.lease.renew(now);
+      } else {
+        study.lease.renewOnTrust(now);
       }
     }
   }
@@ -249,14 +310,15 @@ final class Guard {
   }
 
   /** The classes that share a trial with this one, itself included; none if it needs its own. */
-  private static List<Cell> companions(Cell cell) {
+  private List<Cell> companions(Cell cell) {
     return isSettled(cell)
-        ? cell.shape.cells.values().stream().filter(Guard::isSettled).toList()
+        ? cell.shape.cells.values().stream().filter(this::isSettled).toList()
         : List.of();
   }
 
-  private static boolean isSettled(Cell cell) {
+  private boolean isSettled(Cell cell) {
     return cell.study.lease.weight() > 0
+        && nanoTime.getAsLong() - cell.study.lastSeenNanos < Lease.TERM_NANOS
         && !cell.study.onTrial
         && !cell.study.panel.isEmpty()
         && cell.selected().isLearned()
@@ -287,15 +349,22 @@ final class Guard {
       Cell cell, PreparedPlan plan, TrialRunner.Outcome<PlanComparison> outcome, boolean decisive) {
     PlanComparison duel = outcome.result();
     if (duel == null || isInconclusive(cell, duel)) {
-      long now = System.nanoTime();
+      long now = nanoTime.getAsLong();
       cell.study.lease.postpone(now);
       if (outcome.spentMicros() < CHEAP_TRIAL_MICROS && !cell.study.lease.hasLapsed(now)) {
         waiting.add(cell); // A rare shape's lease would lapse before its next query.
       }
     } else if (duel.verdict() == PlanComparison.Verdict.FAILS && !decisive) {
       doubts++;
-      cell.study.lease.doubt(System.nanoTime());
+      cell.study.lease.doubt(nanoTime.getAsLong());
       waiting.add(cell); // A rare shape must not wait for its next query.
+    } else if (duel.verdict() == PlanComparison.Verdict.FAILS
+        && cell.study.contested
+        && !cell.selected().isLearned()) {
+      // It may suit the queries of the gateway that chose it, which would only choose it again.
+      cell.update(
+          current -> current.toBaseline("plan " + plan.id() + " is slower on this gateway"));
+      cell.study.lease.probation();
     } else if (duel.verdict() == PlanComparison.Verdict.FAILS) {
       revocations++;
       String verdict =

@@ -9,6 +9,16 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A shape that this gateway has seen, with a cell for each class of its constants. */
 final class KnownShape {
+  /** How it came to be known. */
+  enum Arrival {
+    /** It is remembered at first sight. */
+    NEW,
+    /** It was seen before, and forgotten. That may go on, so that no trial ever falls due. */
+    RETURNING,
+    /** It is forgotten with its query. */
+    PASSING
+  }
+
   private static final int MAX_FINE_CELLS = 64;
 
   /** Past that many cells, further classes go by their first two constants alone. */
@@ -20,8 +30,7 @@ final class KnownShape {
   /** Trials never send another endpoint a query that no user asked for. */
   final boolean isReplayable;
 
-  /** Whether it is forgotten with its query. */
-  final boolean isPassing;
+  final Arrival arrival;
 
   final Map<Long, Cell> cells = new ConcurrentHashMap<>();
 
@@ -30,11 +39,15 @@ final class KnownShape {
 
   private volatile int weighedCells;
 
-  KnownShape(Shape shape, boolean isPassing) {
-    this.isPassing = isPassing;
+  KnownShape(Shape shape, Arrival arrival) {
+    this.arrival = arrival;
     id = shape.id();
     outline = Outline.of(shape);
     isReplayable = !outline.callsService();
+  }
+
+  boolean isPassing() {
+    return arrival == Arrival.PASSING;
   }
 
   /** Whether it has gained cells since it was last weighed. */

@@ -69,10 +69,13 @@ final class KnownShapes {
     if (known != null && known.id.equals(id)) {
       return known;
     }
-    if (sightings.again(id.hashCode()) || decisions.concern(id) || takeRation()) {
+    if (sightings.again(id.hashCode()) || decisions.concern(id)) {
+      return kept.get(id, _ -> new KnownShape(shape, KnownShape.Arrival.RETURNING));
+    }
+    if (takeRation()) {
       return remember(shape);
     }
-    known = new KnownShape(shape, true);
+    known = new KnownShape(shape, KnownShape.Arrival.PASSING);
     if (shape.bytes() <= MAX_PASSING_BYTES) {
       passing.set(slot(id), known);
     }
@@ -80,11 +83,11 @@ final class KnownShapes {
   }
 
   KnownShape remember(Shape shape) {
-    return kept.get(shape.id(), _ -> new KnownShape(shape, false));
+    return kept.get(shape.id(), _ -> new KnownShape(shape, KnownShape.Arrival.NEW));
   }
 
   void done(KnownShape shape) {
-    if (shape.isPassing) {
+    if (shape.isPassing()) {
       passing.compareAndSet(slot(shape.id), shape, null);
     }
   }

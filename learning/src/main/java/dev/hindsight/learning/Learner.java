@@ -98,7 +98,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
         Math.clamp(
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
     peers = new PeerNews(network, gateways);
-    guard = new Guard(peers, shapes::find, decisions, selector, laboratory, log);
+    guard = new Guard(peers, shapes::find, decisions, selector, laboratory, log, System::nanoTime);
     turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
     intake = new SampleIntake(log, decisions, explorer, guard);

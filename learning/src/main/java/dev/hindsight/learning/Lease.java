@@ -20,6 +20,9 @@ final class Lease {
 
   private static final double MOST_DRIFT = Math.log(1.4);
 
+  /** Other gateways may see other constants, so their trials stand for only so many runs here. */
+  private static final int MOST_RUNS_ON_TRUST = 40;
+
   private boolean granted;
   private long grantedNanos;
   private boolean due;
@@ -33,10 +36,26 @@ final class Lease {
   /** What that was when the plan last had a trial of its own. */
   private double triedWork = Double.NEGATIVE_INFINITY;
 
+  private double runsSinceOwnTrial;
+
+  /** The plan has passed a trial on this gateway. */
   void renew(long nowNanos) {
     if (granted && work.weight() > 0 && hasDrifted()) {
       triedWork = work.mean();
     }
+    runsSinceOwnTrial = 0;
+    renewOnTrust(nowNanos);
+  }
+
+  /** Whether nothing that has run here calls for a trial of this gateway's own. */
+  boolean mayTrustOthers() {
+    return !doubted
+        && (work.weight() == 0 || !hasDrifted())
+        && runsSinceOwnTrial < MOST_RUNS_ON_TRUST;
+  }
+
+  /** The plan has passed a trial on another gateway. */
+  void renewOnTrust(long nowNanos) {
     work = Moments.NONE;
     granted = true;
     grantedNanos = nowNanos;
@@ -54,6 +73,8 @@ final class Lease {
   /** For a plan whose latency has not been checked. */
   void probation() {
     triedWork = Double.NEGATIVE_INFINITY;
+    work = Moments.NONE;
+    runsSinceOwnTrial = 0;
     granted = false;
     due = false;
     doubted = false;
@@ -101,6 +122,7 @@ final class Lease {
 
   void count(Moments logWork) {
     work = work.plus(logWork);
+    runsSinceOwnTrial += logWork.weight();
   }
 
   /**

@@ -16,7 +16,9 @@ final class QuerySample {
   /** How old the queries of a duel may be. It adds to {@link Lease#TERM_NANOS}. */
   static final long LATEST_NANOS = 12_000_000_000L;
 
-  private static final int LEAST_LATEST = 3;
+  /** The same for the long duel that follows a failed one. */
+  static final long LATELY_NANOS = 20_000_000_000L;
+
   private static final int MAX_BYTES_PER_PARAMETER = 256;
   private static final int MAX_DATASET_BYTES = 4 << 10;
 
@@ -66,6 +68,11 @@ final class QuerySample {
     entries.removeIf(entry -> Arrays.equals(entry.recent.query.parameters(), query.parameters()));
   }
 
+  /** Drops the queries that are too old to have been in a duel just now. */
+  void dropOld(long nowNanos) {
+    entries.removeIf(entry -> nowNanos - entry.offeredNanos > LATELY_NANOS);
+  }
+
   void clear() {
     entries.clear();
   }
@@ -78,14 +85,17 @@ final class QuerySample {
     return entries.size();
   }
 
-  /** The last few seconds, shuffled. Older constants must not keep a plan in use. */
+  /**
+   * The last few seconds, shuffled. Older constants must not keep a plan in use, so a rare class
+   * has only its last query.
+   */
   List<Recent> latest() {
-    return newest(LATEST_NANOS, LEAST_LATEST);
+    return newest(LATEST_NANOS, 1);
   }
 
-  /** Twice as far back, for a verdict by majority: the latest are still half of these. */
+  /** Further back, for a verdict by majority: the latest are still most of these. */
   List<Recent> lately() {
-    return newest(2 * LATEST_NANOS, 2 * LEAST_LATEST + 1);
+    return newest(LATELY_NANOS, 1);
   }
 
   List<Recent> shuffled() {

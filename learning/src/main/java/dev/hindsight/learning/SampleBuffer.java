@@ -27,7 +27,7 @@ final class SampleBuffer {
   /** A run of the selected plan that finished. */
   synchronized void finished(
       Cell cell, Selection selection, Query query, RunStats run, long nanos) {
-    if (cell.shape.isPassing) {
+    if (cell.shape.isPassing()) {
       pass(RunTotals.runs(run, nanos));
       return;
     }
@@ -56,7 +56,7 @@ final class SampleBuffer {
   }
 
   synchronized void whole(Observation observation) {
-    if (observation.cell().shape.isPassing) {
+    if (observation.cell().shape.isPassing()) {
       pass(observation.sample().runs());
       return;
     }

@@ -147,9 +147,7 @@ final class SampleIntake {
     Forecast old = selection.forecast();
     Forecast next = Forecast.of(runs);
     // Each new selection starts a new fold, so a forecast that has settled is left alone.
-    // One with a plan in reserve keeps that plan's budget, so that the baseline cannot run long.
     if (next.runs() >= 2
-        && selection.reserve() == null
         && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
       cell.fanOuts = Map.copyOf(cell.study.history.steps());
       cell.selection.compareAndSet(selection, selection.expecting(next));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the plans' predictions are as of its statistics
  * @param plan the one to run; it may be the baseline
- * @param reserve a learned plan with no lease, to fall back on if the baseline runs long
+ * @param reserve a learned plan with no lease. It runs no query until it passes a trial
  * @param era rises when the data has changed so much that earlier runs say little
  */
 record Selection(

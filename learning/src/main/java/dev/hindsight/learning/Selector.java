@@ -157,7 +157,8 @@ final class Selector {
     if (selection.pinned() || decisions.current(cell.shape.id, cell.key) != null) {
       return selection;
     }
-    return shared.get().bySignature().isEmpty()
+    // The guard checks such a plan only if the shape is still remembered at its next query.
+    return shared.get().bySignature().isEmpty() || cell.shape.arrival != KnownShape.Arrival.NEW
         ? selection
         : predicted(cell, selection, "the history of other shapes predicts");
   }

@@ -36,9 +36,16 @@ final class Study {
   long queriesOfThisPlan;
   long lastSeenNanos;
   boolean onTrial;
+  boolean hasMetGuard;
 
   /** Once the guard has revoked a plan, each later one must win a duel before it is used. */
   boolean revoked;
+
+  /**
+   * Whether any gateway has taken the class off a plan. Gateways may then differ in their queries,
+   * so this one runs another's choice only once it has passed a trial here.
+   */
+  boolean contested;
 
   /** Searches in a row that found nothing better. */
   int misses;

@@ -3,13 +3,18 @@ package dev.hindsight.learning;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Terms;
+import dev.hindsight.learning.history.Decision;
+import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.run.PreparedPlan;
@@ -17,6 +22,7 @@ import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +42,16 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(60)
 class DecidingTest {
+  private static final String TEXT = "PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }";
+  private static final long SECOND = 1_000_000_000L;
+
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Map<String, KnownShape> shapes = new HashMap<>();
+  private final Decisions decisions = new Decisions();
+
+  /** The time of the guard, which passes only when a test says so. */
+  private long now;
+
   private TestFederation stores;
   private QueryEngine engine;
   private TrialRunner laboratory;
@@ -57,7 +71,6 @@ class DecidingTest {
     stores.insert(
         1, IntStream.range(0, 20_000).mapToObj(it -> quad(1, "m" + it, "a", "x" + it)).toList());
     engine = new QueryEngine(stores, Endpoints.NONE);
-    Decisions decisions = new Decisions();
     LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
     selector = new Selector(decisions, log::fanOuts, Runnable::run);
     laboratory =
@@ -69,7 +82,13 @@ class DecidingTest {
             log);
     guard =
         new Guard(
-            new PeerNews(stores, List.of()), shapes::get, decisions, selector, laboratory, log);
+            new PeerNews(stores, List.of()),
+            shapes::get,
+            decisions,
+            selector,
+            laboratory,
+            log,
+            () -> now);
     explorer =
         new Explorer(laboratory, selector, guard, new SearchOrder(new PeerNews(stores, List.of())));
   }
@@ -95,10 +114,10 @@ class DecidingTest {
   void aBadPlanWhoseDuelsAllMeetAPauseStillLosesItsLease() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
-    cell.study.lease.renew(System.nanoTime() - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
+    cell.study.lease.renew(now - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
     duel();
 
-    guard.onTraffic(cell, System.nanoTime() + Lease.GRACE_NANOS);
+    guard.onTraffic(cell, now + Lease.GRACE_NANOS);
 
     assertEquals(1, count("leases_lapsed"));
     assertSame(cheap, cell.selected().plan());
@@ -136,9 +155,7 @@ class DecidingTest {
     nodes.forEach(stores::revive);
 
     while (count("leases_renewed") == 0) {
-      Thread.sleep(10);
-      guard.advance();
-      finishTrials();
+      retry();
     }
   }
 
@@ -188,8 +205,168 @@ class DecidingTest {
 
     assertEquals(PlanSource.REPLANNED, execution.source());
     assertEquals(cheap.id(), execution.plan().id());
-    assertEquals(stores.select("PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }"), rows.all);
+    assertEquals(stores.select(TEXT), rows.all);
     assertEquals(1, rows.all.size());
+  }
+
+  @Test
+  void aRarePlanThatCannotBeCheckedLapsesBeforeItsNextQuery() throws InterruptedException {
+    pauseAMirroredStore();
+    select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
+    duel();
+
+    now += Lease.GRACE_NANOS;
+    guard.advance();
+    finishTrials();
+
+    assertSame(cheap, cell.selected().plan());
+  }
+
+  @Test
+  void aPlanOnWhichNoQueryFinishesLapses() {
+    prepare();
+    cell.selection.set(baseline(cheap).running(dear, Forecast.guess(100), ""));
+
+    for (int query = 0; query < 3; query++, now += Lease.GRACE_NANOS) {
+      guard.onTraffic(cell, now);
+    }
+
+    assertSame(cheap, cell.selected().plan());
+  }
+
+  @Test
+  void aStoredPlanIsTriedAtItsFirstQueryOnAGateway() throws InterruptedException {
+    prepare();
+    decisions.add(decisions.next(cell.shape.id, cell.key, cheap, 200, "it won"));
+    select(baseline(dear).running(cheap, Forecast.guess(200), ""), 200);
+    cell.study.queries = 1;
+
+    duel();
+
+    assertTrue(laboratory.runs() > 0);
+  }
+
+  @Test
+  void aPlanThatHasLapsedRunsNoQuery() {
+    prepare();
+    PreparedPlan lapsed = cell.prepare(cell.choose(stores.catalog(), (_, _) -> 1e6));
+    assertNotEquals(cheap.id(), lapsed.id());
+    assertNotEquals(dear.id(), lapsed.id());
+    select(baseline(dear).reserving(lapsed).expecting(Forecast.guess(100)), 100);
+    List<String> begun = new ArrayList<>();
+    ResultSink sink =
+        new ResultSink() {
+          @Override
+          public void plan(String id, PlanSource source) {
+            begun.add(id);
+          }
+
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {}
+
+          @Override
+          public boolean reset() {
+            return true;
+          }
+        };
+    Execution execution =
+        new Execution(engine, selector, new SampleBuffer(), cell, cell.selected(), query);
+
+    Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(sink)));
+
+    assertEquals(List.of(dear.id(), cheap.id()), begun);
+  }
+
+  @Test
+  void anotherGatewaysTrialRenewsNoPlanThatHasGrownDearerHere() {
+    Decision renewal = leasedWithWork(100);
+
+    cell.study.lease.count(Moments.of(Math.log(300), 2));
+    guard.hearFromGateway(renewal);
+
+    assertEquals(Lease.TERM_NANOS - 10 * SECOND, cell.study.lease.remainingNanos(now));
+  }
+
+  @Test
+  void anotherGatewaysTrialsStandForOnlySoManyQueriesHere() {
+    Decision renewal = leasedWithWork(100);
+    cell.study.lease.count(Moments.of(Math.log(100), 30));
+    guard.hearFromGateway(renewal);
+    assertEquals(Lease.TERM_NANOS, cell.study.lease.remainingNanos(now));
+
+    now += SECOND;
+    cell.study.lease.count(Moments.of(Math.log(100), 30));
+    guard.hearFromGateway(renewal);
+
+    assertEquals(Lease.TERM_NANOS - SECOND, cell.study.lease.remainingNanos(now));
+  }
+
+  @Test
+  void aRevokedPlanDoesNotWinItsPlaceBackOnOldQueries() {
+    prepare();
+    select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
+    now += 60 * SECOND;
+    cell.study.panel.offer(new QuerySample.Recent(query, dear.id(), 100), 1, 1, now);
+
+    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, null, 0, "revoked"));
+
+    assertEquals(1, cell.study.panel.size());
+  }
+
+  @Test
+  void afterARevocationAGatewayRunsNoPlanThatItHasNotTimedItself() throws InterruptedException {
+    prepare();
+    revokeElsewhere(cheap, dear);
+
+    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, cheap, 200, "it won again"));
+
+    assertSame(dear, cell.selected().plan());
+    duel();
+    while (!cell.selected().isLearned()) {
+      retry();
+    }
+    assertEquals(cheap.id(), cell.selected().plan().id());
+  }
+
+  @Test
+  void aPlanThatSuitsOnlyOtherGatewaysIsLeftToThem() throws InterruptedException {
+    prepare();
+    revokeElsewhere(dear, cheap);
+    Decision theirs = decisions.next(cell.shape.id, cell.key, dear, 200, "it won again");
+    guard.hearFromGateway(theirs);
+
+    duel();
+    while (cell.selected().reserve() != null) {
+      retry();
+    }
+
+    assertSame(cheap, cell.selected().plan());
+    assertSame(theirs, decisions.current(cell.shape.id, cell.key));
+  }
+
+  private void revokeElsewhere(PreparedPlan learned, PreparedPlan baseline) {
+    select(baseline(baseline).running(learned, Forecast.guess(200), ""), 200);
+    guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, null, 0, "revoked"));
+  }
+
+  /** Has a trial that was put off fall due, with the lease no older. */
+  private void retry() throws InterruptedException {
+    assertFalse(Thread.interrupted());
+    cell.study.lease.postpone(now - SECOND);
+    guard.advance();
+    finishTrials();
+  }
+
+  /** A plan that passed this gateway's own trial ten seconds ago. */
+  private Decision leasedWithWork(double micros) {
+    prepare();
+    Decision decision = decisions.next(cell.shape.id, cell.key, cheap, micros, "it won");
+    select(baseline(dear), micros);
+    guard.decide(decision);
+    cell.study.lease.count(Moments.of(Math.log(micros), 5));
+    guard.decide(decision);
+    now += 10 * SECOND;
+    return decision;
   }
 
   private void pauseAMirroredStore() {
@@ -200,9 +377,8 @@ class DecidingTest {
   }
 
   private void prepare() {
-    query =
-        stores.query(Queries.parse("PREFIX : <urn:x:> SELECT * { :g1 :has ?m . ?m :a ?x }", null));
-    KnownShape shape = new KnownShape(query.shape(), false);
+    query = stores.query(Queries.parse(TEXT, null));
+    KnownShape shape = new KnownShape(query.shape(), KnownShape.Arrival.NEW);
     shapes.put(shape.id, shape);
     cell = shape.cellOf(query);
     cheap = cell.prepare(cell.choose(stores.catalog(), Estimates.CATALOG));
@@ -222,7 +398,7 @@ class DecidingTest {
   }
 
   private void duel() throws InterruptedException {
-    guard.onTraffic(cell, System.nanoTime());
+    guard.onTraffic(cell, now);
     guard.advance();
     finishTrials();
   }

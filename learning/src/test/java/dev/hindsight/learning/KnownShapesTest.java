@@ -19,12 +19,12 @@ class KnownShapesTest {
   @BeforeEach
   void useUpTheRation() {
     assertTrue(
-        IntStream.range(0, KnownShapes.BURST).noneMatch(it -> run(shape(-1 - it)).isPassing));
+        IntStream.range(0, KnownShapes.BURST).noneMatch(it -> run(shape(-1 - it)).isPassing()));
   }
 
   @Test
   void inAFloodAShapeIsRememberedWhenItComesAgain() {
-    assertTrue(run(shape(1)).isPassing);
+    assertTrue(run(shape(1)).isPassing());
     assertNull(shapes.find(shape(1).id()));
 
     assertSame(run(shape(1)), shapes.find(shape(1).id()));
@@ -42,15 +42,15 @@ class KnownShapesTest {
   void aShapeThatAnotherGatewayHasDecidedOnIsRememberedAtOnce() {
     decisions.add(decisions.next(shape(1).id(), 0, null, 0, "a test"));
 
-    assertFalse(run(shape(1)).isPassing);
+    assertFalse(run(shape(1)).isPassing());
   }
 
   @Test
   void theRationComesBackWithTime() {
     nanos += KnownShapes.NANOS_PER_NEW_SHAPE;
 
-    assertFalse(run(shape(1)).isPassing);
-    assertTrue(run(shape(2)).isPassing);
+    assertFalse(run(shape(1)).isPassing());
+    assertTrue(run(shape(2)).isPassing());
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.FanOut;
+import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.operators.Deadline;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -256,16 +258,9 @@ class LearnerTest {
     Query query = query(text(misjudged, 0), false);
     Decisions decisions = new Decisions();
     Selector selector = new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
-    Cell cell = new KnownShape(query.shape(), false).cellOf(query);
-    // History says that the baseline's second step gives far more rows than the catalog thinks.
-    var moves = selector.select(cell, stores.catalog()).baseline().choices().blocks().getFirst();
-    Map<Long, FanOut> seen = new HashMap<>();
-    for (int at = 1; at < moves.size(); at++) {
-      Step step = moves.get(at).step();
-      long key = Beliefs.key(step);
-      seen.put(key, new FanOut(key, step.signature(), 100, at == 1 ? 1e5 : 1e-3, 1));
-    }
-    cell.fanOuts = seen;
+    Cell cell = new KnownShape(query.shape(), KnownShape.Arrival.NEW).cellOf(query);
+    selector.select(cell, stores.catalog());
+    mistrustTheBaseline(cell);
     stores.overcount(1, Term.iri("urn:x:a"), 40_000);
     assertTrue(selector.select(cell, stores.catalog()).isLearned());
 
@@ -356,6 +351,46 @@ class LearnerTest {
   }
 
   @Test
+  void withNoPlannerAPinFailsAndYetHoldsOnItsGateway() {
+    String learned = learn(learner);
+
+    assertUnstored(() -> learner.pin(shapeId(), "baseline"));
+    assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 0), false).source());
+    assertUnstored(() -> learner.pin(shapeId(), learned));
+    assertEquals(learned, run(learner, text(misjudged, 0), false).plan());
+    assertEquals(true, learner.shape(shapeId()).get("pinned"));
+    assertUnstored(() -> learner.forget(shapeId()));
+
+    assertEquals(
+        "baseline", learner.explain(query(text(misjudged, 0), false), false).get("source"));
+    assertEquals(
+        ErrorCode.NOT_FOUND,
+        assertThrows(HindsightException.class, () -> learner.pin(shapeId(), "nonsense")).code());
+  }
+
+  private static void assertUnstored(Executable steering) {
+    assertEquals(
+        ErrorCode.NODE_UNREACHABLE, assertThrows(HindsightException.class, steering).code());
+  }
+
+  @Test
+  void onlyAShapeThatIsNewAndRememberedRunsAnUntriedPlan() {
+    Query query = query(text(misjudged, 0), false);
+    KnownShapes shapes = new KnownShapes(new Decisions(), () -> 0);
+    assertTrue(runsUntried(shapes.of(query.shape()).cellOf(query)));
+
+    KnownShapes flooded = new KnownShapes(new Decisions(), () -> 0);
+    for (int shape = 0; shape < 2 * KnownShapes.BURST; shape++) {
+      flooded.of(query("SELECT * { ?s <urn:x:once" + shape + "> ?o }", false).shape());
+    }
+    KnownShape passing = flooded.of(query.shape());
+    flooded.done(passing);
+
+    assertFalse(runsUntried(passing.cellOf(query)));
+    assertFalse(runsUntried(flooded.of(query.shape()).cellOf(query)));
+  }
+
+  @Test
   void reportsShowNoConstants() {
     learn(learner);
 
@@ -389,6 +424,26 @@ class LearnerTest {
       }
       pause();
     }
+  }
+
+  /** History says that the baseline's second step gives far more rows than the catalog thinks. */
+  private void mistrustTheBaseline(Cell cell) {
+    var moves = cell.choose(stores.catalog(), Estimates.CATALOG).blocks().getFirst();
+    Map<Long, FanOut> seen = new HashMap<>();
+    for (int at = 1; at < moves.size(); at++) {
+      Step step = moves.get(at).step();
+      long key = Beliefs.key(step);
+      seen.put(key, new FanOut(key, step.signature(), 100, at == 1 ? 1e5 : 1e-3, 1));
+    }
+    cell.fanOuts = seen;
+  }
+
+  private boolean runsUntried(Cell cell) {
+    mistrustTheBaseline(cell);
+    SharedFanOuts others = new SharedFanOuts(Map.of(0L, Moments.of(0, 1)));
+    return new Selector(new Decisions(), () -> others, Runnable::run)
+        .select(cell, stores.catalog())
+        .isLearned();
   }
 
   private void tell(Decision decision) {

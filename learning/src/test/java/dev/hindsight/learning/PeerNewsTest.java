@@ -74,7 +74,7 @@ class PeerNewsTest {
       peers.put(name, new PeerNews(new Direct(name), names));
       turns.put(name, new SearchOrder(peers.get(name)));
       if ((names.indexOf(name) + 1) % every == 0) {
-        cells.put(name, new Cell(new KnownShape(shape, false), 0));
+        cells.put(name, new Cell(new KnownShape(shape, KnownShape.Arrival.NEW), 0));
         cells.get(name).study.silentSinceNanos = 0;
       }
     }

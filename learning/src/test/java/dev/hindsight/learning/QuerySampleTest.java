@@ -28,12 +28,13 @@ class QuerySampleTest {
   }
 
   @Test
-  void aRareShapeIsStillJudgedOnSeveralQueries() {
+  void aRareShapeIsJudgedOnItsLastQueryAlone() {
     for (int minute = 0; minute < 20; minute++) {
       offer("at " + minute, 1, 60 * minute);
     }
 
-    assertEquals(List.of("at 17", "at 18", "at 19"), latest());
+    assertEquals(List.of("at 19"), latest());
+    assertEquals(panel.latest(), panel.lately());
   }
 
   private List<String> latest() {

@@ -58,7 +58,7 @@ class TrialTest {
     query =
         stores.query(
             Queries.parse("SELECT * { ?a <urn:p> ?b . ?c <urn:p> ?d . ?e <urn:p> ?f }", null));
-    cell = new KnownShape(query.shape(), false).cellOf(query);
+    cell = new KnownShape(query.shape(), KnownShape.Arrival.NEW).cellOf(query);
     selection =
         Selection.ofBaseline(
             stores.catalog(),
