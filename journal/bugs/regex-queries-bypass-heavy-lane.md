@@ -1,11 +1,11 @@
 # Slow REGEX queries never counted as heavy
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of overload.
 - **How it showed.** One client's queries of 2 to 3 s filled the light lane, and over 70% of others' look-ups and writes got 429.
-- **Cause.** A query was judged only by its predicted work, which leaves out functions.
-- **Fixed in part.** A gateway keeps a running mean of the processor time that each slow shape took on it (`ShapeCosts`). A query is heavy if that or the prediction is over 100 ms.
-- **Test.** `CallTest.aShapeThatTakesMoreTimeThanPredictedBecomesHeavy`
-- **Notes.** A shape's first runs are still light, until two have ended.
-- **Still open.** Time that replicas spend in functions is not counted, since their pages do not report it. With the tester's script, 276 of 285 look-ups and writes are now answered, but 284 slow queries ran in the light lane, none in the heavy one, and none finished. `HeavyShapesTest` shows it, marked as expected to fail.
+- **Cause.** A query was judged only by its predicted work, which leaves out functions. A first fix counted the gateway's own processor time, at a run's end. Replicas did not report theirs, and runs that all timed out starved looked cheap.
+- **Fix.** Each page carries the replica's time. A run is timed as it goes (`ShapeCosts.Meter`), also in an update's `WHERE` and on a holder, and moves to the heavy lane in the middle. A run that was cut off never lowers its shape's mean. A client with four long runs among the light ones loses the benefit of the doubt for new shapes. The tester's script now has 2 in the heavy lane, and all 297 of the others' requests are answered.
+- **Tests.** `HeavyShapesTest`, `ShapeCostsTest`
+- **Not changed.** Under that flood heavy queries have a tenth of the time, as the manual says, so the analyst's own (3 s alone, `timeout=10`) still do not finish.
+- **Cost.** A field in every page, so the protocol's number is raised.

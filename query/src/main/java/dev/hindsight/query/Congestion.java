@@ -31,6 +31,16 @@ public interface Congestion {
   /** Whether the query is still young enough to be refused. After that it is carried through. */
   boolean mayRefuse();
 
+  /**
+   * Hears that the query is at work, and for how long replicas have computed for it since it last
+   * said. Returns, once it may go on, whether it was held back.
+   *
+   * @throws HindsightException {@code OVERLOADED} if it has proved heavy, and too many such wait
+   */
+  default boolean worked(long remoteNanos) {
+    return false;
+  }
+
   /** The account of the query's request, if it has one of its own. */
   default MemoryAccount memory(MemoryAccount otherwise) {
     return otherwise;

@@ -1,7 +1,6 @@
 package dev.hindsight.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,25 +15,26 @@ import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each query comes from a gateway of its own, so only the replica can tell that it is behind. */
 class OverloadedStoreTest {
-  /** No machine finishes this, and the replica does all of the work. */
-  private static final ParsedQuery ENDLESS =
-      Queries.parse(
-          """
-          SELECT (COUNT(*) AS ?n) {
-            ?s <urn:x:p> ?a, ?b, ?c, ?d, ?e
-            FILTER(CONCAT(STR(?a), STR(?b), STR(?c), STR(?d), STR(?e)) = "none")
-          }\
-          """,
-          null);
+  /** No machine finishes this for the subject s, and the replica does all of the work. */
+  private static String count(String subject, int shape) {
+    return """
+      SELECT (COUNT(*) AS ?n) {
+        <urn:x:%s> <urn:x:p> ?a, ?b, ?c, ?d, ?e
+        FILTER(CONCAT(STR(?a), STR(?b), STR(?c), STR(?d), STR(?e)%s) = "none")
+      }\
+      """
+        .formatted(subject, ", STR(?a)".repeat(shape));
+  }
 
   private static final Congestion YOUNG =
       new Congestion() {
@@ -63,19 +63,21 @@ class OverloadedStoreTest {
     federation.close();
   }
 
-  private CompletableFuture<ErrorCode> failureOfOne(long timeoutMillis) {
-    Outline outline = Outline.of(ENDLESS.shape());
+  private CompletableFuture<Optional<ErrorCode>> failureOf(
+      String subject, int shape, Deadline deadline) {
+    ParsedQuery parsed = Queries.parse(count(subject, shape), null);
+    Outline outline = Outline.of(parsed.shape());
     PreparedPlan plan =
         new PreparedPlan(
             outline, Planner.choose(outline, federation.catalog(), 0, Estimates.CATALOG));
     Query query =
         new Query(
-            ENDLESS.shape(),
-            ENDLESS.parameters(),
-            ENDLESS.dataset(),
+            parsed.shape(),
+            parsed.parameters(),
+            parsed.dataset(),
             federation.catalog(),
             Query.ALL_STORES,
-            Deadline.afterMillis(timeoutMillis),
+            deadline,
             false,
             false,
             null,
@@ -85,35 +87,67 @@ class OverloadedStoreTest {
     QueryEngine gateway = new QueryEngine(federation, Endpoints.NONE);
     return Fiber.start(
         federation.loops().next(),
-        () ->
-            assertThrows(
-                    HindsightException.class,
-                    () ->
-                        gateway.run(
-                            query, plan, Double.POSITIVE_INFINITY, new TestFederation.Rows()))
-                .code());
+        () -> {
+          try {
+            gateway.run(query, plan, Double.POSITIVE_INFINITY, new TestFederation.Rows());
+            return Optional.empty();
+          } catch (HindsightException failure) {
+            return Optional.of(failure.code());
+          }
+        });
   }
 
   @Test
   void aReplicaThatIsFarBehindRefusesMoreOfTheSame() {
-    assertRefusesOnceBehind();
+    assertRefusesOnceBehind(8, _ -> 0, () -> {});
   }
 
   @Test
   void aStoreWithOneCopyBusyAndOneDownIsOverloaded() {
     federation.kill("s0-b");
-    assertRefusesOnceBehind();
+    assertRefusesOnceBehind(8, _ -> 0, () -> {});
   }
 
-  private void assertRefusesOnceBehind() {
-    List<CompletableFuture<ErrorCode>> inHand =
-        Stream.generate(() -> failureOfOne(10_000)).limit(8).toList();
-    ErrorCode last;
-    do {
-      last = failureOfOne(2000).join();
-    } while (last == ErrorCode.DEADLINE && !inHand.getFirst().isDone());
-    inHand.forEach(CompletableFuture::join);
+  @Test
+  void aReplicaThatIsBehindWithManyShapesRefusesAnother() {
+    assertRefusesOnceBehind(40, number -> number, () -> {});
+  }
 
-    assertEquals(ErrorCode.OVERLOADED, last);
+  @Test
+  void quickRunsOfAShapeThatIsBehindAreAnswered() {
+    federation.insert(0, List.of(TestFederation.quad(0, "quick", "p", "o")));
+    assertRefusesOnceBehind(
+        8,
+        _ -> 0,
+        () -> {
+          for (int run = 0; run < 12; run++) {
+            assertEquals(
+                Optional.empty(), failureOf("quick", 0, Deadline.afterMillis(12_000)).join());
+          }
+        });
+  }
+
+  private void assertRefusesOnceBehind(int runs, IntUnaryOperator shape, Runnable meanwhile) {
+    Deadline patient = Deadline.afterMillis(60_000);
+    var inHand =
+        IntStream.range(0, runs)
+            .mapToObj(i -> failureOf("s", shape.applyAsInt(i), patient))
+            .toList();
+    try {
+      ErrorCode last;
+      int next = runs;
+      do {
+        last =
+            failureOf("s", shape.applyAsInt(next++), Deadline.afterMillis(2000))
+                .join()
+                .orElseThrow();
+      } while (last == ErrorCode.DEADLINE && patient.remainingMillis() > 0);
+
+      assertEquals(ErrorCode.OVERLOADED, last);
+      meanwhile.run();
+    } finally {
+      patient.cancel();
+      inHand.forEach(CompletableFuture::join);
+    }
   }
 }

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shape is heavy for the time that it takes, on whichever node. */
 @Timeout(180)
@@ -20,7 +19,6 @@ class HeavyShapesTest {
           + Client.encode("SELECT ?s { ?s <urn:p> ?o FILTER(REGEX(?o, '[a-z ]*aspirin', 'i')) }");
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aShapeThatIsSlowOnReplicasBecomesHeavy(@TempDir Path folder) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateway();

@@ -128,6 +128,7 @@ public final class Lane {
     private long behindBefore;
     private long quickBefore;
     private long lateAfterNanos;
+    private long allowedNanos;
 
     private Ticket(Object client, long now, long ageNanos) {
       this.client = client;
@@ -225,6 +226,7 @@ public final class Lane {
     long now = clock.nanos();
     demand.countOne(now);
     Ticket ticket = new Ticket(client, now, ageNanos);
+    ticket.allowedNanos = ageNanos + leftNanos;
     double patienceNanos = size.waitShare() * (double) leftNanos;
     ticket.lateAfterNanos = Math.max(SLOW_NANOS, (long) patienceNanos);
     if (size.sheds() && ageNanos <= MOST_WAIT_NANOS && isBogged(ticket.lateAfterNanos, now)) {
@@ -243,7 +245,7 @@ public final class Lane {
     if (!ticket.promised
         && !(hasRoom(client, now)
             && movesWithin(patienceNanos, now)
-            && expectedWaitNanos(client) <= patienceNanos)) {
+            && expectedWaitNanos(client, now) <= patienceNanos)) {
       throw shed(now);
     }
     queues.computeIfAbsent(client, _ -> new ArrayDeque<>()).add(ticket);
@@ -345,14 +347,16 @@ public final class Lane {
   }
 
   /** For a lane that does not shed, whose requests are long and whose width is fixed. */
-  private double expectedWaitNanos(Object client) {
+  private double expectedWaitNanos(Object client, long now) {
     if (size.sheds()) {
       return 0;
     }
     ArrayDeque<Ticket> own = queues.get(client);
     int turns = own == null ? 1 : own.size() + 1;
     int ahead = queues.values().stream().mapToInt(each -> Math.min(each.size(), turns)).sum();
-    return (ahead + 1.0) * (double) recent.medianNanos() / size.width();
+    // Runs that have all outlasted the last few say more than those.
+    long youngest = running.stream().mapToLong(each -> now - each.sinceNanos).min().orElse(0);
+    return (ahead + 1.0) * (double) Math.max(recent.medianNanos(), youngest) / size.width();
   }
 
   private boolean hasRoom(Object client, long now) {
@@ -454,7 +458,9 @@ public final class Lane {
       long now = clock.nanos();
       pace.countOne(ticket.sinceNanos, now);
       if (!size.sheds()) {
-        recent.add(now - ticket.sinceNanos);
+        // One that its deadline cut off, perhaps just after it began, is no sign of quicker runs.
+        boolean cutOff = now - ticket.arrivalNanos > ticket.allowedNanos - WATCH_NANOS;
+        recent.add(Math.max(now - ticket.sinceNanos, cutOff ? ticket.allowedNanos : 0));
       }
       quick += now - ticket.sinceNanos <= SLOW_NANOS ? 1 : 0;
       width.finished(

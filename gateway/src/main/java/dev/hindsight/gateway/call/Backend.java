@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
@@ -32,7 +33,9 @@ public record Backend(
     Executor workers,
     Executor parsers,
     Path scratch) {
-  public boolean isHeavy(Query query) {
-    return admission.costs().isHeavy(query.shape().id(), predictedMicros.applyAsDouble(query));
+  public ShapeCosts.Meter weigh(Query query, Object client) {
+    return admission
+        .costs()
+        .weigh(query.shape().id(), predictedMicros.applyAsDouble(query), client, query.deadline());
   }
 }

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.TermRules;
@@ -62,9 +63,6 @@ public final class Call implements AutoCloseable {
   private @Nullable Deadline deadline;
   private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
   private final LanePosition position;
-  private boolean heavy;
-  private @Nullable String admittedShape;
-  private long usedBeforeNanos;
   private volatile String text = "";
   private volatile String shape = "";
   private volatile @Nullable Catalog queried;
@@ -199,7 +197,7 @@ public final class Call implements AutoCloseable {
       }
       pauseNanos = Math.min(pauseNanos, LONGEST_PAUSE_NANOS);
       pausedNanos += pauseNanos / 2;
-      Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(pauseNanos));
+      position.pauseAfter(requireNonNull(lack), ThreadLocalRandom.current().nextLong(pauseNanos));
       exchange.check();
       catalog = null;
     }
@@ -222,16 +220,16 @@ public final class Call implements AutoCloseable {
     return requireNonNull(deadline);
   }
 
-  /**
-   * Moves to the lane of heavy queries if this one is expected to belong there, and says whether it
-   * had to wait.
-   */
-  public boolean weigh(Query query) {
-    if (heavy || !backend.isHeavy(query)) {
-      return false;
+  /** Runs a query that is one step of the call, as a heavy one if it belongs with those. */
+  void run(Query query, ResultSink sink) {
+    boolean finished = false;
+    try {
+      position.weigh(backend.weigh(query, client));
+      backend.runner().run(query, sink);
+      finished = true;
+    } finally {
+      position.ran(finished);
     }
-    heavy = true;
-    return position.becomeHeavy();
   }
 
   /**
@@ -240,10 +238,7 @@ public final class Call implements AutoCloseable {
    */
   public Query admit(ParsedQuery parsed, Dataset dataset) {
     Query query = query(parsed, dataset, null);
-    boolean waited = weigh(query);
-    admittedShape = query.shape().id();
-    usedBeforeNanos = Fiber.usedNanos();
-    if (!waited) {
+    if (!position.weigh(backend.weigh(query, client))) {
       return query;
     }
     renewCatalog();
@@ -364,9 +359,6 @@ public final class Call implements AutoCloseable {
   public void close() {
     if (deadline != null) {
       backend.running().remove(this);
-    }
-    if (admittedShape != null) {
-      backend.admission().costs().ran(admittedShape, Fiber.usedNanos() - usedBeforeNanos);
     }
     position.leave();
   }

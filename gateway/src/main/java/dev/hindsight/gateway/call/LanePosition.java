@@ -6,7 +6,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
@@ -16,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one call stands in the gateway's lanes, from its arrival to its end. */
 final class LanePosition implements Congestion {
+  private static final long BEHIND_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Admission admission;
   private final Exchange exchange;
   private final Object client;
   private final List<Lane.Ticket> kept = new ArrayList<>(0);
+  private final List<ShapeCosts.Meter> meters = new ArrayList<>(1);
   private Lane.@Nullable Ticket ticket;
   private long timeoutMillis;
   private boolean light;
+  private boolean heavy;
   private volatile boolean waiting;
 
   LanePosition(Admission admission, Exchange exchange, Object client) {
@@ -66,8 +72,55 @@ final class LanePosition implements Congestion {
     Fiber.queueUp();
   }
 
-  /** Moves to the lane of heavy queries, and says whether it had to wait. */
-  boolean becomeHeavy() {
+  /**
+   * Times a query until {@link #ran}, and moves to the lane of heavy ones if it belongs there. Says
+   * whether it had to wait.
+   */
+  boolean weigh(ShapeCosts.Meter meter) {
+    meters.add(meter);
+    return meter.isHeavy() && !heavy && becomeHeavy();
+  }
+
+  /** Ends the timing of the latest query. One that it ran inside of is timed on. */
+  void ran(boolean finished) {
+    meters.removeLast().end(finished);
+  }
+
+  @Override
+  public boolean worked(long remoteNanos) {
+    if (meters.isEmpty()
+        || !meters.getLast().provesHeavy(remoteNanos)
+        || heavy
+        || !requireNonNull(ticket).sheds()
+        || exchange.response().isCommitted()) {
+      return false;
+    }
+    // However old it is, it leaves its place, since newer ones like it no longer come there.
+    ticket.moveOn();
+    becomeHeavy();
+    return true;
+  }
+
+  /** Pauses before the work begins again. */
+  void pauseAfter(HindsightException lack, long nanos) {
+    while (!meters.isEmpty()) {
+      ran(false);
+    }
+    if (lack instanceof Recipient.Behind) {
+      standAside(
+          () -> {
+            do {
+              Fiber.sleepNanos(BEHIND_LOOK_NANOS + nanos);
+              exchange.check();
+            } while (!exchange.recipient().hasRoom());
+          });
+    } else {
+      Fiber.sleepNanos(nanos);
+    }
+  }
+
+  private boolean becomeHeavy() {
+    heavy = true;
     // In this order, or it would wait for a long fiber's turn in a light query's place.
     boolean waited = moveTo(lane(Admission.Kind.HEAVY));
     Fiber.becomeLong();
@@ -184,6 +237,9 @@ final class LanePosition implements Congestion {
   }
 
   void leave() {
+    while (!meters.isEmpty()) {
+      ran(exchange.response().isCommitted() && exchange.failure() == null);
+    }
     if (ticket != null) {
       ticket.leave();
     }

@@ -6,7 +6,6 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.Transaction;
@@ -49,9 +48,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   }
 
   public void run(ParsedQuery query, Dataset dataset, ResultSink sink) {
-    Query runnable = call.query(query, dataset, transaction);
-    call.weigh(runnable);
-    call.backend().runner().run(runnable, sink);
+    call.run(call.query(query, dataset, transaction), sink);
   }
 
   public static ParsedQuery allTriples() {

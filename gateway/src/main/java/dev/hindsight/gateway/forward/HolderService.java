@@ -12,11 +12,13 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.gateway.admission.ShapeCosts;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
@@ -85,7 +87,7 @@ public final class HolderService implements Network.Handler {
     return new Encoder().number(outcome.ordinal());
   }
 
-  private final class Run {
+  private final class Run implements Congestion {
     final EventExecutor loop = requireNonNull(Fiber.currentLoop());
     final Deadline deadline;
     private final long arrivalNanos;
@@ -93,6 +95,8 @@ public final class HolderService implements Network.Handler {
     private final Forward forward;
     private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
     private Lane.@Nullable Ticket ticket;
+    private ShapeCosts.@Nullable Meter meter;
+    private boolean finished;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
       arrivalNanos = System.nanoTime() - ageNanos;
@@ -107,10 +111,11 @@ public final class HolderService implements Network.Handler {
       ParsedQuery parsed = Queries.parse(forward.text(), null);
       Query query = query(parsed);
       Outcome miss = miss(query);
-      if (miss == null && kind != Forward.Kind.EXPLAIN && backend.isHeavy(query)) {
-        requireNonNull(ticket).moveOn();
-        enter(Admission.Kind.HEAVY);
-        Fiber.becomeLong();
+      if (miss == null && kind != Forward.Kind.EXPLAIN) {
+        meter = backend.weigh(query, forward.client());
+      }
+      if (meter != null && meter.isHeavy()) {
+        becomeHeavy();
         query = query(parsed);
         miss = miss(query);
       }
@@ -124,12 +129,8 @@ public final class HolderService implements Network.Handler {
       }
       Encoder packed = Encoder.SPARES.borrow();
       RowWriter rows = new RowWriter(packed, memory.hold());
-      long usedBeforeNanos = Fiber.usedNanos();
-      try {
-        backend.runner().run(query, rows);
-      } finally {
-        backend.admission().costs().ran(query.shape().id(), Fiber.usedNanos() - usedBeforeNanos);
-      }
+      backend.runner().run(query, rows);
+      finished = true;
       byte[] answer = rows.after(reply(Outcome.ANSWERED).number(version));
       Encoder.SPARES.giveBack(packed);
       return answer;
@@ -152,16 +153,48 @@ public final class HolderService implements Network.Handler {
       Catalog catalog = Fiber.await(backend.ledger().snapshot());
 
       return new Query(
-              parsed.shape(),
-              parsed.parameters(),
-              forward.dataset(),
-              catalog,
-              forward.stores(),
-              deadline,
-              forward.baseline(),
-              forward.cache(),
-              null)
-          .on(backend.copy());
+          parsed.shape(),
+          parsed.parameters(),
+          forward.dataset(),
+          catalog,
+          forward.stores(),
+          deadline,
+          forward.baseline(),
+          forward.cache(),
+          null,
+          null,
+          backend.copy(),
+          this);
+    }
+
+    @Override
+    public boolean awaitTurn(String store) {
+      return false;
+    }
+
+    @Override
+    public boolean mayRefuse() {
+      return false;
+    }
+
+    @Override
+    public MemoryAccount memory(MemoryAccount otherwise) {
+      return memory;
+    }
+
+    @Override
+    public boolean worked(long remoteNanos) {
+      boolean heavy = meter != null && meter.provesHeavy(remoteNanos);
+      if (heavy) {
+        becomeHeavy();
+      }
+      return heavy;
+    }
+
+    private void becomeHeavy() {
+      requireNonNull(ticket).moveOn();
+      enter(Admission.Kind.HEAVY);
+      Fiber.becomeLong();
     }
 
     private @Nullable Outcome miss(Query query) {
@@ -177,6 +210,9 @@ public final class HolderService implements Network.Handler {
 
     void leave() {
       memory.close();
+      if (meter != null) {
+        meter.end(finished);
+      }
       if (ticket != null) {
         ticket.leave();
       }

@@ -375,6 +375,28 @@ class LaneTest implements Lane.Clock {
   }
 
   @Test
+  void runsThatHaveLastedLongRefuseAWaiterEvenIfNoneHasEnded() {
+    Lane heavy = new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this);
+    IntStream.range(0, 2).forEach(_ -> heavy.enter("a", 0, timeoutNanos));
+    now += 20 * SECOND;
+
+    assertThrows(HindsightException.class, () -> heavy.enter("b", 0, 3 * SECOND));
+    heavy.enter("b", 0, timeoutNanos);
+  }
+
+  @Test
+  void waitersThatStartedTooLateDoNotMakeTheLaneLookQuick() {
+    Lane heavy = new Lane("heavy queries", new Lane.Size(1, 0, 32, 0.5), this);
+    List<Lane.Ticket> all =
+        IntStream.range(0, 6).mapToObj(_ -> heavy.enter("a", 0, 10 * SECOND)).toList();
+    now += 10 * SECOND;
+    all.forEach(Lane.Ticket::leave);
+
+    heavy.enter("a", 0, 10 * SECOND);
+    assertThrows(HindsightException.class, () -> heavy.enter("a", 0, 10 * SECOND));
+  }
+
+  @Test
   void aNarrowLaneLetsInOnlyWhatItCanFinishInTime() {
     Lane heavy = new Lane("heavy queries", new Lane.Size(2, 0, 32, 0.5), this);
     long runNanos = 3 * SECOND / 2;

@@ -158,19 +158,33 @@ class CallTest {
 
   @Test
   void aShapeThatTakesMoreTimeThanPredictedBecomesHeavy() throws Exception {
-    for (int run = 0; run < 3; run++) {
-      ask(
-          call -> {
-            admit(call);
-            for (int slice = 0; slice < 400; slice++) {
-              compute(1_000_000);
-              Fiber.breathe();
-            }
-            return "";
-          });
-    }
+    runSlowly(3);
 
-    assertEquals("true", ask(call -> admit(call) != null && Fiber.isLong()));
+    assertEquals("1", ask(call -> heavyRunningAfter(150, call)));
+  }
+
+  @Test
+  void aQuickRunOfSuchAShapeDoesNotWaitForHeavyQueries() throws Exception {
+    runSlowly(3);
+    fill(lane(Admission.Kind.HEAVY));
+
+    assertEquals("false", ask(call -> admit(call) == null || Fiber.isLong()));
+  }
+
+  private void runSlowly(int times) throws Exception {
+    for (int run = 0; run < times; run++) {
+      ask(call -> heavyRunningAfter(400, call));
+    }
+  }
+
+  private int heavyRunningAfter(int millis, Call call) {
+    Query query = admit(call);
+    for (int slice = 0; slice < millis; slice++) {
+      compute(1_000_000);
+      Fiber.breathe();
+      query.congestion().worked(0);
+    }
+    return lane(Admission.Kind.HEAVY).running();
   }
 
   private static void compute(long nanos) {

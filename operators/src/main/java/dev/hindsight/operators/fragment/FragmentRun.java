@@ -89,6 +89,7 @@ final class FragmentRun extends ShardRun {
   private long reportedProbes;
   private long reportedEntries;
   private long reportedPassed;
+  private long reportedMicros;
 
   FragmentRun(
       ShardView view,
@@ -171,8 +172,7 @@ final class FragmentRun extends ShardRun {
 
   @Override
   protected void breathe() {
-    if (System.nanoTime() - pageStartNanos > PAGE_NANOS) {
-      entry.computes();
+    if (System.nanoTime() - pageStartNanos > PAGE_NANOS && entry.computes()) {
       turnPage();
     } else {
       deadline.check();
@@ -307,6 +307,7 @@ final class FragmentRun extends ShardRun {
   }
 
   private void sendPage() {
+    entry.sendsPage();
     hasWaited = true;
     reserve(0);
     CompletableFuture<Demand> next = new CompletableFuture<>();
@@ -326,11 +327,14 @@ final class FragmentRun extends ShardRun {
   }
 
   private byte[] takePage(long cursor) {
+    long micros = Fiber.usedNanos() / 1000;
     Encoder out = new Encoder(64).fixed(cursor).number(rows);
     out.number(probes() - reportedProbes)
         .number(entries() - reportedEntries)
         .number(rowsPassed() - reportedPassed)
-        .number(announced);
+        .number(announced)
+        .number(micros - reportedMicros);
+    reportedMicros = micros;
     announced = 0;
     reportedProbes = probes();
     reportedEntries = entries();

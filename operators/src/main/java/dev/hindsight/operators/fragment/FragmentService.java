@@ -21,7 +21,9 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs the fragments that gateways send, on the shards of this node. */
 public final class FragmentService implements Network.Handler {
@@ -30,16 +32,13 @@ public final class FragmentService implements Network.Handler {
 
   private record Id(long high, long low) {}
 
-  /** Runs that cost about the same, and share one thread. */
-  private record Alike(Id fragment, int shard, EventExecutor loop) {}
-
   private record Compiled(
       Id id, Fragment fragment, Operator operator, int parameterCount, int bytes) {}
 
   private final ShardViews shards;
   private final MemoryAccount account;
   private final Cursors cursors = new Cursors();
-  private final Backlog backlog = new Backlog();
+  private final Map<EventExecutor, Backlog> backlogs = new ConcurrentHashMap<>();
   private final Cache<Id, Compiled> compiled =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -98,7 +97,9 @@ public final class FragmentService implements Network.Handler {
     }
     EventExecutor loop = requireNonNull(Fiber.currentLoop(), "requests arrive on an event loop");
     Backlog.Entry entry =
-        backlog.admit(new Alike(code.id(), header.shard(), loop), header.millisLeft());
+        backlogs
+            .computeIfAbsent(loop, _ -> new Backlog())
+            .admit(code.id(), header.shard(), header.millisLeft());
     Fiber.start(
         loop,
         () -> {

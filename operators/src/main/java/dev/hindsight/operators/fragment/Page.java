@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * cursor (0 after the last page), rows, probes, entries, rows passed, entries announced,
+ * microseconds computed,
  * (item + 1, rows in, rows out)* 0, whether a footprint follows (only on the last page),
  * for each row: its key's number, and for each output 0 (unbound), 1 and a term, or 2 + the
  * number of a term that came earlier in the page
@@ -39,6 +40,7 @@ public final class Page {
   private final long entries;
   private final long passed;
   private final long announced;
+  private final long micros;
   private @Nullable BitSet dropped;
 
   public Page(byte[] reply) {
@@ -50,6 +52,7 @@ public final class Page {
     entries = in.number();
     passed = in.number();
     announced = in.number();
+    micros = in.number();
   }
 
   public int bytes() {
@@ -79,6 +82,11 @@ public final class Page {
   /** About how many index entries the replica will read for one pattern if it goes on, or 0. */
   public long announced() {
     return announced;
+  }
+
+  /** The replica's processor time. It leaves out a fragment that never had to give way. */
+  public long nanos() {
+    return 1000 * micros;
   }
 
   public long passed() {

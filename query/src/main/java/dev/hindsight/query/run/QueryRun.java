@@ -161,8 +161,15 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   protected void breathe() {
     checkLimits();
+    worked(0);
     sendRound();
     Fiber.breathe();
+  }
+
+  private void worked(long remoteNanos) {
+    if (query.congestion().worked(remoteNanos)) {
+      disturbed();
+    }
   }
 
   /** Requests wait for this, so that their replicas can be chosen together. */
@@ -257,6 +264,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   void received(Page page, int width) {
+    worked(page.nanos());
     remoteProbes += page.probes();
     remoteEntries += page.entries();
     remoteRows += page.passed();
