@@ -315,7 +315,7 @@ class DecidingTest {
 
   @Test
   void afterARevocationAGatewayRunsNoPlanThatItHasNotTimedItself() throws InterruptedException {
-    prepare();
+    pauseAMirroredStore(); // So work decides, and not the clock.
     revokeElsewhere(cheap, dear);
 
     guard.hearFromGateway(decisions.next(cell.shape.id, cell.key, cheap, 200, "it won again"));
@@ -330,10 +330,13 @@ class DecidingTest {
 
   @Test
   void aPlanThatSuitsOnlyOtherGatewaysIsLeftToThem() throws InterruptedException {
-    prepare();
+    pauseAMirroredStore();
     revokeElsewhere(dear, cheap);
     Decision theirs = decisions.next(cell.shape.id, cell.key, dear, 200, "it won again");
     guard.hearFromGateway(theirs);
+    assertEquals(dear.id(), cell.selected().reserve().id());
+    // With its detours it would avoid the scan, and be about as good as the baseline.
+    cell.update(current -> current.reserving(dear));
 
     duel();
     while (cell.selected().reserve() != null) {
