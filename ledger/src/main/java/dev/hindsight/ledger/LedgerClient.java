@@ -36,7 +36,10 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Outcome> submit(Command command);
 
-  /** Whether a leader can be reached, now or within the time of an election. It never fails. */
+  /**
+   * Whether a leader can be reached, now or within the time of an election, and the disks of a
+   * majority are not frozen. It never fails.
+   */
   default CompletableFuture<Boolean> takesCommands() {
     return CompletableFuture.completedFuture(true);
   }

@@ -123,7 +123,7 @@ public final class Readiness {
     String problem = survey.problem();
     return problem != null || Fiber.await(ledger.takesCommands())
         ? problem
-        : "the ledger takes no writes: no leader can be reached";
+        : "the ledger takes no writes: no leader can be reached, or its disks do not answer";
   }
 
   /** A round that is under way may have begun before a write that the caller knows of. */

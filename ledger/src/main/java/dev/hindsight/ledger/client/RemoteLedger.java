@@ -22,6 +22,7 @@ import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
+  private static final long SYNC_QUESTION_MILLIS = 1_000;
   private static final long DOSSIER_PATIENCE_MILLIS = 500;
   private static final long BUNCH_GAP_MICROS = 1_000;
 
@@ -100,7 +102,35 @@ public final class RemoteLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Boolean> takesCommands() {
-    return senders.with(CommandSender::probe);
+    return senders
+        .with(CommandSender::probe)
+        .thenCompose(led -> led ? majoritySyncs() : CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Asks every member. Silence alone is no objection, since the leader may hear what this node
+   * cannot.
+   */
+  private CompletableFuture<Boolean> majoritySyncs() {
+    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+    AtomicInteger able = new AtomicInteger();
+    AtomicInteger unable = new AtomicInteger();
+    byte[] question = LedgerRequest.CAN_SYNC.begin().toBytes();
+    CompletableFuture.allOf(
+            leaderFirst.names().stream()
+                .map(member -> leaderFirst.call(member, question, SYNC_QUESTION_MILLIS))
+                .map(
+                    reply ->
+                        reply.thenAccept(
+                            bytes -> {
+                              (new Decoder(bytes).bool() ? able : unable).incrementAndGet();
+                              if (able.get() >= leaderFirst.majority()) {
+                                verdict.complete(true);
+                              }
+                            }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> verdict.complete(unable.get() == 0));
+    return verdict;
   }
 
   private CompletableFuture<Outcome> submit(Command command, boolean patient) {

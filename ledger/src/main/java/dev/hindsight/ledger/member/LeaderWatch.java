@@ -107,6 +107,10 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
     return diskWaitMillis > 0;
   }
 
+  long diskWaitMillis() {
+    return diskWaitMillis;
+  }
+
   boolean isHandingOver() {
     return heir != null;
   }

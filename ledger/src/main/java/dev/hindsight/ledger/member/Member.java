@@ -82,6 +82,9 @@ final class Member implements AutoCloseable {
    */
   private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A write waits for little more than one sync that takes so long. */
+  private static final long FROZEN_MILLIS = 4_000;
+
   private final long life = ThreadLocalRandom.current().nextLong();
   private final RaftMachine machine;
   private final ReadService reads;
@@ -99,6 +102,7 @@ final class Member implements AutoCloseable {
   private final Proposer proposer;
   private final LeaderWatch watch;
   private final RaftVigil vigil;
+  private final DiskPulse pulse;
   private final LeaseExpiry lease = new LeaseExpiry();
   private final RollCall rollCall;
   private final long eraAtStart;
@@ -173,7 +177,8 @@ final class Member implements AutoCloseable {
     proposer = new Proposer(raft, members, machine, courier, notary);
     watch = new LeaderWatch(raft, members, gate, receiver, sender.election());
     sender.follow(watch);
-    vigil = new RaftVigil(raft, machine);
+    vigil = new RaftVigil(raft, machine, RaftVigil.STEP_MILLIS);
+    pulse = new DiskPulse(folder::isWritable, raft.getRaftLog()::getFlushIndex);
   }
 
   /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */
@@ -201,6 +206,9 @@ final class Member implements AutoCloseable {
       case SUBMIT, SUBMIT_PATIENTLY -> submit(in, request, kind == LedgerRequest.SUBMIT_PATIENTLY);
       case PASS_ON -> Forwarding.toLeader(members, raft.getInfo().getLeaderId(), request);
       case HEALTH -> CompletableFuture.completedFuture(watch.health().toBytes());
+      case CAN_SYNC ->
+          CompletableFuture.completedFuture(
+              new Encoder().bool(!isFrozen() && !hasFailed()).toBytes());
       default -> receiver.handle(kind, in);
     };
   }
@@ -279,6 +287,10 @@ final class Member implements AutoCloseable {
     return gate.stage() == StartGate.Stage.FAILED;
   }
 
+  private boolean isFrozen() {
+    return Math.max(watch.diskWaitMillis(), pulse.waitMillis()) > FROZEN_MILLIS;
+  }
+
   boolean isTrusted() {
     return trusted;
   }
@@ -288,7 +300,7 @@ final class Member implements AutoCloseable {
   }
 
   boolean isServing() {
-    return isReady() && !cutOff && !hasFailed();
+    return isReady() && !cutOff && !hasFailed() && !isFrozen();
   }
 
   String state() {
@@ -310,6 +322,9 @@ final class Member implements AutoCloseable {
     }
     if (cutOff) {
       return raft.getInfo().getLeaderId() == null ? "without a leader" : "falling behind";
+    }
+    if (isFrozen()) {
+      return "waiting for its disk";
     }
     return raft.getInfo().isLeader() ? "leader" : "follower";
   }
@@ -480,6 +495,7 @@ final class Member implements AutoCloseable {
   @Override
   public void close() throws IOException {
     vigil.close();
+    pulse.close();
     watch.close();
     proposer.close();
     receiver.close();

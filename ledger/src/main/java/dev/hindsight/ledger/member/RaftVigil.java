@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftVigil implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftVigil.class);
-  private static final long STEP_MILLIS = 250;
+  static final long STEP_MILLIS = 250;
 
   /** Far longer than it takes to load a snapshot. */
   private static final int MOST_STEPS_WITHOUT_NEXT_ENTRY = 120;
@@ -36,10 +36,10 @@ final class RaftVigil implements AutoCloseable {
   private volatile boolean closed;
   private int stepsWithoutNextEntry;
 
-  RaftVigil(RaftServer.Division raft, RaftMachine machine) {
+  RaftVigil(RaftServer.Division raft, RaftMachine machine, long stepMillis) {
     this.raft = raft;
     this.machine = machine;
-    Thread.ofPlatform().name("ledger-vigil").daemon().start(this::run);
+    Thread.ofPlatform().name("ledger-vigil").daemon().start(() -> run(stepMillis));
   }
 
   /**
@@ -83,9 +83,9 @@ final class RaftVigil implements AutoCloseable {
     }
   }
 
-  private void run() {
+  private void run(long stepMillis) {
     for (long step = 0; !closed; step++) {
-      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(STEP_MILLIS));
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(stepMillis));
       try {
         watchRole();
         watchApplying();

@@ -39,7 +39,9 @@ public enum LedgerRequest {
   /** A version. Gives the idempotency keys up to it. */
   KEYS,
   /** A whole {@link #SUBMIT} or {@link #SUBMIT_PATIENTLY}, which any member hands to its leader. */
-  PASS_ON;
+  PASS_ON,
+  /** Gives false if the member's log has failed, or its disk has not answered for seconds. */
+  CAN_SYNC;
 
   private static final LedgerRequest[] ALL = values();
 

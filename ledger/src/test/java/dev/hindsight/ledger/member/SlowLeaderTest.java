@@ -12,6 +12,7 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each fault lasts until a write has committed, so a ledger that waits for it hangs the test. */
 @Isolated("Ratis' hooks are global")
@@ -118,7 +118,6 @@ final class SlowLeaderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLeaderThatCannotSyncDoesNotCountAsTakingCommands() {
     StallingLogs logs = new StallingLogs();
     try (TestLedger ledger = new TestLedger(root, 1);
@@ -128,6 +127,25 @@ final class SlowLeaderTest {
       ledger.client.amend(new Change.Setting("marker", "set")).exceptionally(_ -> 0L).join();
 
       assertFalse(ledger.client.takesCommands().join());
+    }
+  }
+
+  @Test
+  void disksThatFreezeWhileNothingIsWrittenAreNoticedOnceTheyAreAMajority() {
+    try (TestLedger ledger = new TestLedger(root, 3)) {
+      List<String> followers = ledger.followers();
+      try {
+        for (String frozen : followers) {
+          TestLedger.await(() -> ledger.client.takesCommands().join());
+          ledger.frozen.add(frozen);
+          ledger.awaitState(frozen, "waiting for its disk");
+          assertFalse(ledger.server(frozen).isServing());
+        }
+        assertFalse(ledger.client.takesCommands().join());
+      } finally {
+        ledger.frozen.clear();
+      }
+      TestLedger.await(() -> ledger.client.takesCommands().join());
     }
   }
 

@@ -41,6 +41,9 @@ public final class TestLedger implements AutoCloseable {
   /** The members whose disks report no room. */
   final Set<String> full = ConcurrentHashMap.newKeySet();
 
+  /** The members whose disks do not answer, outside their logs. */
+  final Set<String> frozen = ConcurrentHashMap.newKeySet();
+
   final AtomicLong roomChecks = new AtomicLong();
 
   volatile boolean replicasAnswer = true;
@@ -88,6 +91,7 @@ public final class TestLedger implements AutoCloseable {
             entriesPerSnapshot,
             _ -> {
               roomChecks.incrementAndGet();
+              await(() -> !frozen.contains(name));
               return full.contains(name) ? 0 : Long.MAX_VALUE;
             }));
   }
