@@ -1,11 +1,9 @@
 # A nearly full disk ends the states kept for a rollback
 
-Status: open
+Status: fixed
 
-Found by a tester of the operator's tools. With under 5% of the disk free, a rollback finds no state.
-
-**Cause.** Replicas delete the oldest states to leave room for writes and merges.
-
-**Fix.** None was tried. Keeping them would let deleted data fill the disk and stop the store.
-
-**Test.** `KeptStatesTest.aStateOutlastsANearlyFullDisk`, expected to fail.
+- **Found by** a tester of the operator's tools.
+- **How it showed.** With under 5% of the disk free, a rollback found no state.
+- **Cause.** Replicas then deleted every state, even one whose files the live data shares, and though 5% of a large disk is plenty.
+- **Fix.** That rule is gone. States give way only while those of a node hold more bytes of their own than are free, so deleted data still cannot fill the disk.
+- **Test.** `KeptStatesTest.aStateOutlastsANearlyFullDisk`

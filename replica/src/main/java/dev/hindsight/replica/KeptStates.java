@@ -36,9 +36,6 @@ final class KeptStates {
   private static final int MOST_KEPT = 5;
   private static final Duration LONGEST = Duration.ofDays(7);
 
-  /** With less of the disk free, they go, the oldest first. */
-  private static final double LEAST_FREE_SHARE = 0.05;
-
   /**
    * By folder, the bytes that only kept states hold. Together they leave at least as much free, for
    * loads, merges and serving copies.
@@ -211,7 +208,6 @@ final class KeptStates {
       long free = freeBytes.getAsLong();
       if (states.size() - i > MOST_KEPT
           || ages.of(path).compareTo(LONGEST) > 0
-          || free < LEAST_FREE_SHARE * (double) diskBytes
           || (free < diskBytes / 2 && takeMoreThan(free, states.subList(i, states.size())))) {
         OWN_BYTES.remove(folder);
         Folders.delete(path);

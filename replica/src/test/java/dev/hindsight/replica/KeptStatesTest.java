@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeptStatesTest {
   private static final long GIB = 1 << 30;
@@ -40,7 +39,8 @@ class KeptStatesTest {
     assertEquals("2, 3, 4", keptAt(node.resolve("c"), 15));
     assertEquals("7", keptAt(node.resolve("a"), 10));
     assertEquals("3, 4", keptAt(node.resolve("c"), 10));
-    assertEquals("none", keptAt(node.resolve("a"), 4));
+    assertEquals("7", keptAt(node.resolve("a"), 0));
+    assertEquals("none", keptAt(node.resolve("c"), 2));
   }
 
   @Test
@@ -59,7 +59,6 @@ class KeptStatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aStateOutlastsANearlyFullDisk(@TempDir Path folder) throws IOException {
     segment(folder.resolve("1-1"), "old", 1);
     assertEquals("1", keptAt(folder, 4));
