@@ -1,9 +1,9 @@
-# A load fails if its voters are emptied in turn
+# A load fails if its shard's voters are emptied in turn
 
-Status: open
+Status: fixed
 
-- **Found by** a tester of the fixes to recovery.
-- **How it showed.** The load ended as not applied, with every voter ready.
-- **Cause.** The gateway's list of the nodes that hold a file only grows, so it sends none again.
-- **Fix.** None tried yet.
-- **Test.** `UploadsTest.aFileReachesAVoterAgainThatWasEmptied`, expected to fail
+- **Found by** a tester of the fixes to loads.
+- **How it showed.** 503, "a replica lacks a load's segment", with all three voters ready.
+- **Cause.** The gateway remembers who took a file, and an emptied voter counted as ready without it.
+- **Fix.** That of [a drain](unkept-load-files-lost-in-drains.md): an emptied voter fetches the files of running loads before it is ready.
+- **Test.** `RunningLoadsTest.votersThatAreEmptiedInTurnFetchThem`. It replaces a test that expected the gateway to send every file again.

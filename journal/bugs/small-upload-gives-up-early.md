@@ -1,7 +1,10 @@
-# A small upload gives its store seconds, not a load's minute
+# A small load gives its store seconds, not a load's minute
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of writes.
-- **Cause.** It commits as an ordinary write, with that patience. No fix was tried: it would hold a place in the upload lane for a minute.
-- **Test.** `SmallUploadPatienceTest`, expected to fail.
+- **How it showed.** A `/load` of one triple failed after 3 to 10 s while its store was down.
+- **Cause.** It commits as an ordinary write, with that patience.
+- **Fix.** `StorePatience` tries it again for 60 s, or until its deadline is near. A small Graph Store request stays an ordinary write, which fails soon.
+- **Test.** `SmallUploadPatienceTest`
+- **Notes.** Sending it as segments was considered and not done: each would push out a state that is kept for a rollback. Cost: it holds its place among its own store's uploads meanwhile.

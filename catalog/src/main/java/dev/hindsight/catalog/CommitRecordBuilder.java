@@ -82,6 +82,12 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  /** Corrects the count of a predicate, and changes no data. */
+  public CommitRecordBuilder recount(int store, Term predicate, long change) {
+    draft(store, predicate).tripleChange += change;
+    return this;
+  }
+
   /** Notes that anything in the store may be deleted, as when a graph is cleared. */
   public CommitRecordBuilder deleteAny(int store) {
     wholeStores |= 1L << store;

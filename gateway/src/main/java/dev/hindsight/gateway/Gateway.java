@@ -45,6 +45,7 @@ import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.Recounts;
 import dev.hindsight.writer.Writer;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -221,6 +222,12 @@ public final class Gateway implements AutoCloseable {
         () -> SnapshotKeeper.remind(network, running),
         SnapshotKeeper.ROUND_SECONDS,
         SnapshotKeeper.ROUND_SECONDS,
+        TimeUnit.SECONDS);
+    Recounts recounts = writer.recounts(place);
+    chores.scheduleWithFixedDelay(
+        () -> Optional.ofNullable(ledger.latest()).ifPresent(recounts::round),
+        Recounts.ROUND_SECONDS,
+        Recounts.ROUND_SECONDS,
         TimeUnit.SECONDS);
     if (certificate != null) {
       chores.scheduleWithFixedDelay(

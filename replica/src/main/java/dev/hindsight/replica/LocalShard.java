@@ -232,6 +232,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     }
     if (commit.batch().hasFiles()) {
       lastLoadVersion = commit.link().version();
+      shelf.committed(commit.batch().files());
     }
     store().apply(commit.link().version(), decoded.change);
     awaitsLoad = false;
@@ -261,8 +262,12 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> syncCaughtUp() {
-    return isFilling() ? sync().thenCompose(_ -> Blocking.run(threads, data::endFilling)) : sync();
+  public CompletableFuture<Void> syncCaughtUp(List<String> nodes) {
+    return isFilling()
+        ? Blocking.run(threads, () -> shelf.inherit(nodes))
+            .thenCompose(_ -> sync())
+            .thenCompose(_ -> Blocking.run(threads, data::endFilling))
+        : sync();
   }
 
   boolean isFilling() {
@@ -291,6 +296,10 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
     return Blocking.run(threads, () -> shelf.receive(upload));
+  }
+
+  CompletableFuture<byte[]> uploads() {
+    return Blocking.call(threads, shelf::uploads);
   }
 
   void keep(ReplicaRequest.LoadState load) {

@@ -9,11 +9,14 @@ import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Blocking requests to other replicas, for moving files. */
 final class PeerFiles {
   private static final long ANSWER_MILLIS = 30_000;
+  private static final long SOON_MILLIS = 2_000;
 
   private final Network network;
   private volatile boolean stopped;
@@ -31,6 +34,17 @@ final class PeerFiles {
       throw new HindsightException(ErrorCode.NOT_READY, "the replica is stopping");
     }
     return Fiber.await(network.call(node, Service.REPLICA, request.encode(shard), ANSWER_MILLIS));
+  }
+
+  /** The answers of those that give one soon. */
+  List<byte[]> askAll(List<String> nodes, int shard, ReplicaRequest request) {
+    return nodes.stream()
+        .map(node -> network.call(node, Service.REPLICA, request.encode(shard), SOON_MILLIS))
+        .toList()
+        .stream()
+        .flatMap(
+            answer -> Fiber.await(answer.thenApply(Stream::of).exceptionally(_ -> Stream.of())))
+        .toList();
   }
 
   /** Fills a new file from the answers to a request for each offset. The caller checks it. */

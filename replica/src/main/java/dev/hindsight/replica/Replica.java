@@ -157,7 +157,7 @@ final class Replica {
       // Once this replica serves, another may fail: what it fetched must outlive a power cut by
       // then.
       syncing = true;
-      serial.when(disk.syncCaughtUp(), _ -> serve(), _ -> syncing = false);
+      serial.when(disk.syncCaughtUp(catchUp.peers()), _ -> serve(), _ -> syncing = false);
     }
     if (state == State.SERVING) {
       readable = backlog.applied();

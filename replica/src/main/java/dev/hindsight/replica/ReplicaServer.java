@@ -5,6 +5,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Testimony;
@@ -151,8 +152,26 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
             .forEach(life -> versions.forEach(life.disk().store()::keep));
         yield NO_REPLY;
       }
+      case ReplicaRequest.Count count ->
+          open(shard, count.version(), count.lastCommit())
+              .thenCompose(view -> Blocking.call(aside, () -> count(view, count.predicates())));
       default -> handle(lifeOf(shard), request);
     };
+  }
+
+  private static byte[] count(ShardView view, List<Term> predicates) {
+    try (view) {
+      Encoder counts = new Encoder();
+      ShardView.Cursor cursor = view.cursor();
+      for (Term predicate : predicates) {
+        int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
+        if (id != ShardView.ANY) {
+          cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);
+        }
+        counts.number(id == ShardView.ANY ? 0 : cursor.skipAll());
+      }
+      return counts.toBytes();
+    }
   }
 
   private static CompletableFuture<byte[]> handle(HostedShard.Life life, ReplicaRequest request) {
@@ -163,6 +182,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
         disk.keep(load);
         yield NO_REPLY;
       }
+      case ReplicaRequest.ListUploads _ -> disk.uploads();
       case ReplicaRequest.ReadSegment read -> disk.read(read);
       case ReplicaRequest.Borrow borrow ->
           life.replica()

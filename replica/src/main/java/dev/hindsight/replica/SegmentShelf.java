@@ -1,6 +1,8 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -22,6 +24,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segments of bulk loads, as {@code LOAD/NUMBER}. A file gets that name only once it is whole,
@@ -31,6 +36,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * use, for the load's commit and for peers that missed them. Losing those costs only time.
  */
 final class SegmentShelf {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentShelf.class);
   private static final long LEASE_MILLIS = 120_000;
 
   private final Path folder;
@@ -39,6 +45,7 @@ final class SegmentShelf {
   private final Map<Long, Long> expiryByLoad = new ConcurrentHashMap<>();
   private final Map<WriteId, List<SegmentFile>> pins = new ConcurrentHashMap<>();
   private final Set<SegmentFile> checked = ConcurrentHashMap.newKeySet();
+  private final Set<Long> committed = ConcurrentHashMap.newKeySet();
 
   /** Held while fetching, so that a file is fetched once, and while deleting. */
   private final Lock upkeep = new ReentrantLock();
@@ -91,6 +98,50 @@ final class SegmentShelf {
     }
     if (upload.offset() + upload.chunk().length >= file.length()) {
       shelve(file, part);
+    }
+  }
+
+  /** Hears that these have been applied. It does not block. */
+  void committed(List<SegmentFile> files) {
+    files.forEach(file -> committed.add(file.load()));
+  }
+
+  /** Lists for a peer the files of the loads that may yet commit. */
+  byte[] uploads() throws IOException {
+    List<SegmentFile> files = new ArrayList<>();
+    for (Map.Entry<Long, Long> lease : Map.copyOf(expiryByLoad).entrySet()) {
+      long load = lease.getKey();
+      if (lease.getValue() > Timers.SYSTEM.nowMillis()
+          && !committed.contains(load)
+          && Files.exists(folderOf(load))) {
+        for (Path file : Folders.list(folderOf(load))) {
+          String name = file.getFileName().toString();
+          if (name.matches("\\d{1,9}")) {
+            files.add(SegmentFile.sound(load, Integer.parseInt(name), Files.size(file)));
+          }
+        }
+      }
+    }
+    return new Encoder().list(files, (out, file) -> file.encode(out)).toBytes();
+  }
+
+  /**
+   * Fetches the peers' {@link #uploads}, for a replica that is new or was emptied. Its peers may be
+   * the next to go, and a gateway need not have kept what it sent. A failure costs at most a load.
+   */
+  void inherit(List<String> nodes) {
+    List<SegmentFile> files =
+        peers.askAll(nodes, shard, new ReplicaRequest.ListUploads()).stream()
+            .flatMap(answer -> new Decoder(answer).list(SegmentFile::decode).stream())
+            .distinct()
+            .toList();
+    for (List<SegmentFile> load :
+        files.stream().collect(Collectors.groupingBy(SegmentFile::load)).values()) {
+      try {
+        obtain(load, nodes);
+      } catch (IOException | HindsightException failure) {
+        LOG.warn("shard {} lacks files of a running load: {}", shard, failure.getMessage());
+      }
     }
   }
 
@@ -184,6 +235,7 @@ final class SegmentShelf {
         if (lease.getValue() <= Timers.SYSTEM.nowMillis() && forgetUnlessPinned(load)) {
           flush.run();
           Folders.delete(folderOf(load));
+          committed.remove(load);
           expiryByLoad.remove(load, lease.getValue());
         }
       }

@@ -33,8 +33,9 @@ interface ShardDisk {
 
   /**
    * The same for a replica that has caught up, whose folder from then on vouches for the ledger.
+   * One that began empty first takes over the files of running loads from the peers.
    */
-  CompletableFuture<Void> syncCaughtUp();
+  CompletableFuture<Void> syncCaughtUp(List<String> peers);
 
   /** Completes with the next {@link #sync}, and does not ask for one. */
   CompletableFuture<Void> nextSync();

@@ -80,7 +80,7 @@ final class SimulatedDisk implements ShardDisk {
   }
 
   @Override
-  public CompletableFuture<Void> syncCaughtUp() {
+  public CompletableFuture<Void> syncCaughtUp(List<String> peers) {
     return sync();
   }
 

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A load takes its write id only when it commits, so it may run for as long as it likes.
  */
 public final class BulkLoad {
+  /** How long a store has to regain its majority. */
+  public static final long PATIENCE_MILLIS = 60_000;
+
   private static final int BLOCK_BYTES = 128 << 10;
   private static final int FEED_BYTES = 2 << 20;
 
@@ -359,7 +362,7 @@ public final class BulkLoad {
             () -> {
               finished = finished == null ? finish() : finished;
               // If the ledger is away, the commit will wait for it.
-              committer.snapshot().exceptionally(_ -> committer.known()).join();
+              committer.awaitLayout();
               uploads.followMoves();
               uploads.awaitStragglers();
               return finished;
@@ -374,7 +377,7 @@ public final class BulkLoad {
                 committer.commit(
                     last,
                     addition,
-                    Math.min(Uploads.PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    Math.min(PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
                     workshop.waiters()))
         .whenComplete(
@@ -415,14 +418,7 @@ public final class BulkLoad {
   private void declare(LoadContents contents) {
     var declarations = contents.declarations(committer.known());
     for (Consumer<CommitRecordBuilder> names : declarations) {
-      committer
-          .commit(
-              Write.EMPTY,
-              split -> split.describe((_, record) -> names.accept(record)),
-              Uploads.PATIENCE_MILLIS,
-              Uploads.PATIENCE_MILLIS,
-              workshop.waiters())
-          .join();
+      committer.describe(Write.EMPTY, names, workshop.waiters()).join();
     }
     if (!declarations.isEmpty()) {
       // On an older catalog, the load's own record would list them all again.

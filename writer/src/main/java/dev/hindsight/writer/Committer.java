@@ -3,6 +3,7 @@ package dev.hindsight.writer;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
@@ -121,6 +122,17 @@ public final class Committer implements Uploads.Layouts {
             false));
   }
 
+  /** Commits a record that changes no data, with a load's patience. */
+  CompletableFuture<Long> describe(
+      Write write, Consumer<CommitRecordBuilder> contents, Executor splitter) {
+    return commit(
+        write,
+        split -> split.describe((_, record) -> contents.accept(record)),
+        BulkLoad.PATIENCE_MILLIS,
+        BulkLoad.PATIENCE_MILLIS,
+        splitter);
+  }
+
   private CompletableFuture<Long> start(Attempt attempt) {
     long now = timers.nowMillis();
     Catalog known = ledger.latest();
@@ -144,6 +156,11 @@ public final class Committer implements Uploads.Layouts {
         && refreshing.compareAndSet(false, true)) {
       snapshot().whenComplete((_, _) -> refreshing.set(false));
     }
+  }
+
+  @Override
+  public void awaitLayout() {
+    snapshot().exceptionally(_ -> known()).join();
   }
 
   Laggards laggards() {

@@ -234,15 +234,22 @@ final class SplitWrite {
             .allMatch(home -> home.getValue() != store.id() || cleared.contains(home.getKey()));
   }
 
-  /** Counts are kept by store, not by graph, so they can be reset only when a whole store goes. */
+  /** The predicates that a store has most quads of, with their counts. */
+  static List<Map.Entry<Term, Long>> largestCounts(Catalog catalog, int store, int most) {
+    return catalog.summary().predicates().stream()
+        .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
+        .filter(count -> count.getValue() > 0)
+        .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
+        .limit(most)
+        .toList();
+  }
+
+  /**
+   * Counts are kept by store, not by graph. What less than a store held is left to {@link
+   * Recounts}.
+   */
   private void resetCounts(int store) {
-    List<Map.Entry<Term, Long>> counts =
-        catalog.summary().predicates().stream()
-            .map(predicate -> Map.entry(predicate, catalog.counts(store, predicate).triples()))
-            .filter(count -> count.getValue() > 0)
-            .sorted(Map.Entry.<Term, Long>comparingByValue().reversed())
-            .limit(MOST_COUNTS_RESET)
-            .toList();
+    List<Map.Entry<Term, Long>> counts = largestCounts(catalog, store, MOST_COUNTS_RESET);
     counts.forEach(count -> record.deleteMany(store, count.getKey(), count.getValue()));
     if (counts.stream().mapToLong(Map.Entry::getValue).sum() >= Write.LEAST_BULK_QUADS) {
       bulk(store);

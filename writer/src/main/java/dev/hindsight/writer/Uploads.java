@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +34,12 @@ import org.slf4j.LoggerFactory;
  * Sends one load's segments to replicas. It waits only for a majority of a shard's voters; a
  * replica that misses a file fetches it from a peer later.
  *
- * <p>A shard may move to other nodes meanwhile, and those get no files from the old ones. So files
- * stay here until the load ends, to be sent again, as long as they take at most half of the room.
+ * <p>A shard may move to other nodes meanwhile. Those take over the files that the old ones have by
+ * then. Files also stay here until the load ends, to be sent again, as long as they take at most
+ * half of the room. One that must go is first sent to every node that has come since.
  */
 final class Uploads {
   private static final Logger LOG = LoggerFactory.getLogger(Uploads.class);
-
-  /** How long a store has to regain its majority. */
-  static final long PATIENCE_MILLIS = 60_000;
 
   private static final long CHUNK_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 200;
@@ -57,6 +56,9 @@ final class Uploads {
 
     /** Has it brought up to date, without waiting. */
     default void refreshLayout() {}
+
+    /** The same, blocking until that is done or has failed. */
+    default void awaitLayout() {}
   }
 
   private record Segment(int shard, SegmentFile file, Path path, Set<String> holders) {}
@@ -100,7 +102,7 @@ final class Uploads {
             shard, describe(files.getAndIncrement(), path), path, ConcurrentHashMap.newKeySet());
     shards.add(shard);
     place(segment);
-    keep(segment);
+    keep(segment).forEach(this::drop);
     return segment.file;
   }
 
@@ -113,16 +115,29 @@ final class Uploads {
     segments.forEach(this::place);
   }
 
-  private synchronized void keep(Segment segment) {
+  /** Gives those for which there is no more room. */
+  private synchronized List<Segment> keep(Segment segment) {
     kept.add(segment);
     keptBytes += segment.file.length();
     long room = roomAt.applyAsLong(segment.path);
+    List<Segment> surplus = new ArrayList<>();
     while (keptBytes > room) {
       Segment oldest = kept.remove();
       keptBytes -= oldest.file.length();
       room += oldest.file.length();
-      ended(transfer -> transfer.segment.equals(oldest)).thenRun(() -> delete(oldest.path));
+      surplus.add(oldest);
     }
+    return surplus;
+  }
+
+  /** A node that joins the shard after this will find the file with its peers. */
+  private void drop(Segment segment) {
+    layouts.awaitLayout();
+    place(segment);
+    Shard shard = layouts.layout().shard(segment.shard);
+    CompletableFuture<Void> held = CompletableFuture.completedFuture(null);
+    shard.nodes().forEach(node -> transferOf(segment, node, shard, held));
+    ended(transfer -> transfer.segment.equals(segment)).thenRun(() -> delete(segment.path));
   }
 
   private void place(Segment segment) {
@@ -211,7 +226,7 @@ final class Uploads {
         }
         long nowMillis = Timers.SYSTEM.nowMillis();
         long failingSinceMillis = Math.max(beganMillis, nowMillis - CHUNK_MILLIS);
-        deadlineMillis = Math.min(deadlineMillis, failingSinceMillis + PATIENCE_MILLIS);
+        deadlineMillis = Math.min(deadlineMillis, failingSinceMillis + BulkLoad.PATIENCE_MILLIS);
         layouts.refreshLayout();
         if (stopped
             || majority.isDone()

@@ -130,6 +130,11 @@ public final class Writer implements AutoCloseable {
             });
   }
 
+  /** For a gateway, which has this place among all. */
+  public Recounts recounts(int place) {
+    return new Recounts(workshop.network(), committer, workshop.waiters(), place);
+  }
+
   /** For the readers of this process. */
   public Confirmations confirmations() {
     return confirmations;

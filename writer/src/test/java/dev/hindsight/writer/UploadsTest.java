@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UploadsTest {
   private static final Layout LAYOUT =
@@ -87,9 +86,20 @@ class UploadsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aFileThatTheGatewayHadNoRoomToKeepStillReachesANewVoter() {
+  void aFileThatTheGatewayHasNoRoomToKeepFirstGoesToANodeThatHasJustJoined() {
     AtomicReference<Layout> layout = new AtomicReference<>(LAYOUT);
+    Uploads.Layouts lagging =
+        new Uploads.Layouts() {
+          @Override
+          public Layout layout() {
+            return layout.get();
+          }
+
+          @Override
+          public void awaitLayout() {
+            layout.set(LAYOUT.with(new LayoutChange.AddFollower(0, "heir")));
+          }
+        };
     AtomicInteger calls = new AtomicInteger();
     Voter any =
         new Voter(
@@ -97,34 +107,12 @@ class UploadsTest {
               calls.incrementAndGet();
               return CompletableFuture.completedFuture(new byte[0]);
             });
-    Uploads uploads = new Uploads(any, Runnable::run, layout::get, new Laggards(), _ -> 0, 1);
-    uploads.send(0, segment());
-    layout.set(Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("heir")))));
-    calls.set(0);
+    Path file = segment();
 
-    uploads.followMoves();
+    new Uploads(any, Runnable::run, lagging, new Laggards(), _ -> 0, 1).send(0, file);
 
-    assertTrue(calls.get() > 0);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aFileReachesAVoterAgainThatWasEmptied() {
-    AtomicInteger held = new AtomicInteger();
-    Voter voter =
-        new Voter(
-            () -> {
-              held.incrementAndGet();
-              return CompletableFuture.completedFuture(new byte[0]);
-            });
-    Uploads uploads =
-        new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), _ -> Long.MAX_VALUE, 1);
-    uploads.send(0, segment());
-    held.set(0);
-
-    uploads.followMoves();
-
-    assertTrue(held.get() > 0);
+    assertEquals(2, calls.get());
+    assertTrue(Files.notExists(file));
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {
@@ -35,7 +34,6 @@ class CopyBuildingTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aGraphThatWasReplacedOftenStillGetsACopy() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateways(List.of("only"), null, LIMIT_BYTES).getFirst();

@@ -7,13 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SmallUploadPatienceTest {
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aLoadOfOneTripleWaitsForItsStoreLikeAnyLoad() throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();

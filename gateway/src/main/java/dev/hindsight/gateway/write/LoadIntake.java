@@ -113,10 +113,13 @@ final class LoadIntake {
           : commits.commit(bulk, rest, pending);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
-    return commits.commit(
+    Write small =
         Write.of(rest.clearedGraphs(), deleting ? quads : List.of(), deleting ? List.of() : quads)
-            .withHomes(rest.homes()),
-        pending);
+            .withHomes(rest.homes());
+    // In the Graph Store Protocol, a few statements are an ordinary write.
+    return call.exchange().path().startsWith("/load")
+        ? StorePatience.commit(call, () -> commits.commit(small, pending))
+        : commits.commit(small, pending);
   }
 
   /** Does nothing after a commit. */

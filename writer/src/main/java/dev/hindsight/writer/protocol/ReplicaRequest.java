@@ -3,6 +3,7 @@ package dev.hindsight.writer.protocol;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import java.util.List;
@@ -91,6 +92,12 @@ public sealed interface ReplicaRequest {
    */
   record KeepVersions(List<Long> versions) implements ReplicaRequest {}
 
+  /** Asks how many quads of each predicate a shard has at a version. The reply is those numbers. */
+  record Count(long version, long lastCommit, List<Term> predicates) implements ReplicaRequest {}
+
+  /** Asks a peer for the files that it holds of loads that have yet to commit. */
+  record ListUploads() implements ReplicaRequest {}
+
   /** Fails unless the replica is serving. The reply is the last commit that it has applied. */
   record Probe() implements ReplicaRequest {}
 
@@ -178,6 +185,9 @@ public sealed interface ReplicaRequest {
       case ReadCheckpoint(long loan, int file, long offset) ->
           out.number(8).fixed(loan).number(file).number(offset);
       case KeepVersions(List<Long> versions) -> out.number(31).list(versions, Encoder::number);
+      case Count(long version, long lastCommit, List<Term> predicates) ->
+          out.number(32).number(version).number(lastCommit).list(predicates, Encoder::term);
+      case ListUploads _ -> out.number(33);
       case Probe _ -> out.number(9);
       case ReadKept(long reading, long page, long version, long lastCommit) ->
           out.number(30).fixed(reading).number(page).number(version).number(lastCommit);
@@ -210,6 +220,8 @@ public sealed interface ReplicaRequest {
       case 9 -> new Probe();
       case 30 -> new ReadKept(in.fixed(), in.number(), in.number(), in.number());
       case 31 -> new KeepVersions(in.list(Decoder::number));
+      case 32 -> new Count(in.number(), in.number(), in.list(Decoder::term));
+      case 33 -> new ListUploads();
       case 10 ->
           new Survey(
               in.bool(),

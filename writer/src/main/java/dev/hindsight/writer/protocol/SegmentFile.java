@@ -44,6 +44,11 @@ public record SegmentFile(long load, int number, long length, long checksum) {
     }
   }
 
+  /** What a file of this length is, if it is sound. */
+  public static SegmentFile sound(long load, int number, long length) {
+    return new SegmentFile(load, number, length, SOUND);
+  }
+
   public boolean isSound() {
     return checksum == SOUND;
   }
@@ -73,11 +78,11 @@ public record SegmentFile(long load, int number, long length, long checksum) {
     }
   }
 
-  void encode(Encoder out) {
+  public void encode(Encoder out) {
     out.fixed(load).number(number).number(length).number(checksum);
   }
 
-  static SegmentFile decode(Decoder in) {
+  public static SegmentFile decode(Decoder in) {
     return new SegmentFile(in.fixed(), in.natural(), in.number(), in.number());
   }
 }
