@@ -253,7 +253,7 @@ final class NodeCommands {
       name = "restart",
       description = {
         "Restart nodes one at a time, each once the last is ready and it can be spared.",
-        "A gateway first finishes its requests, for up to a minute.",
+        "A gateway serves on for up to 10 s, and then gives its requests a minute.",
         "On real machines a node exits, and its service manager must start it again."
       })
   static final class Restart extends ChangeCommand {
