@@ -2,6 +2,7 @@ package dev.hindsight.replica;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class KeptStates {
   private static final Logger LOG = LoggerFactory.getLogger(KeptStates.class);
+  static final int MOST_REFUSALS = 5;
   private static final int MOST_KEPT = 5;
   private static final Duration LONGEST = Duration.ofDays(7);
 
@@ -76,6 +78,10 @@ final class KeptStates {
 
   private final Path folder;
   private final RunningAges ages;
+
+  /** By its last version, how often a peer has answered that it cannot send a state. */
+  private final Map<Long, Integer> refusals = new HashMap<>();
+
   private boolean unsynced;
 
   KeptStates(Path folder) {
@@ -134,7 +140,10 @@ final class KeptStates {
     return lent;
   }
 
-  /** Takes over a peer's state, unless it is here. A failure only means that it is not kept. */
+  /**
+   * Takes over a peer's state, unless it is here, or this disk will not take it. A broken transfer
+   * is thrown, to be tried again, since the peer's may be the only one.
+   */
   void adopt(Lent state, BorrowedFiles files) throws IOException {
     Path draft = folder.resolve("incoming");
     Path kept = folder.resolve(state.from + "-" + state.to);
@@ -160,9 +169,18 @@ final class KeptStates {
       }
       state.files.forEach((name, file) -> files.found(file, kept.resolve(name)));
     } catch (IOException | UncheckedIOException | HindsightException failure) {
-      LOG.warn("A peer's state at version {} is not kept: {}", state.to, failure.getMessage());
       Folders.delete(draft);
+      if (failure instanceof HindsightException ofPeer && mayPass(ofPeer, state)) {
+        throw ofPeer;
+      }
+      LOG.warn("A peer's state at version {} is not kept: {}", state.to, failure.getMessage());
     }
+  }
+
+  /** A file that its lender can never read must not keep a replica out. */
+  private synchronized boolean mayPass(HindsightException failure, Lent state) {
+    return failure.code() == ErrorCode.NODE_UNREACHABLE
+        || refusals.merge(state.to, 1, Integer::sum) < MOST_REFUSALS;
   }
 
   /** Makes a folder that opens as the store at a version, and says whether that is kept. */

@@ -1,8 +1,13 @@
 package dev.hindsight.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -10,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +69,58 @@ class KeptStatesTest {
   void aStateOutlastsANearlyFullDisk(@TempDir Path folder) throws IOException {
     segment(folder.resolve("1-1"), "old", 1);
     assertEquals("1", keptAt(folder, 4));
+  }
+
+  /** Takes a state of one byte from a peer that answers so. */
+  private static void adopt(KeptStates kept, CompletableFuture<byte[]> answer) throws IOException {
+    Network lender =
+        new Network() {
+          @Override
+          public String self() {
+            return "heir";
+          }
+
+          @Override
+          public CompletableFuture<byte[]> call(
+              String node, Service service, byte[] request, long timeoutMillis) {
+            return answer;
+          }
+        };
+    Loans.Offer loan = new Loans.Offer(1, 9, true, new byte[0], List.of(new Loans.Item("old", 1)));
+    kept.adopt(
+        new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("old", 0)),
+        new BorrowedFiles(new PeerFiles(lender), "lender", 0, loan));
+  }
+
+  private static CompletableFuture<byte[]> failing(ErrorCode code) {
+    return CompletableFuture.failedFuture(new HindsightException(code, "no file"));
+  }
+
+  @Test
+  void aBrokenTransferFailsTheCopySoThatItIsTriedAgain(@TempDir Path folder) throws IOException {
+    KeptStates kept = new KeptStates(folder);
+    for (int i = 0; i < 100; i++) {
+      assertThrows(
+          HindsightException.class, () -> adopt(kept, failing(ErrorCode.NODE_UNREACHABLE)));
+    }
+    assertThrows(HindsightException.class, () -> adopt(kept, failing(ErrorCode.NOT_READY)));
+
+    adopt(kept, CompletableFuture.completedFuture(new byte[1]));
+
+    assertEquals("3", kept.describe());
+  }
+
+  @Test
+  void aStateThatItsLenderCanNeverReadDoesNotKeepAReplicaOut(@TempDir Path folder)
+      throws IOException {
+    KeptStates kept = new KeptStates(folder);
+    for (int i = 1; i < KeptStates.MOST_REFUSALS; i++) {
+      assertThrows(HindsightException.class, () -> adopt(kept, failing(ErrorCode.NOT_READY)));
+    }
+
+    adopt(kept, failing(ErrorCode.NOT_READY));
+
+    assertEquals("none", kept.describe());
   }
 
   private static String keptAt(Path folder, long freeGib) throws IOException {

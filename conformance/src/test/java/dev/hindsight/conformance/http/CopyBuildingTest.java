@@ -1,6 +1,7 @@
 package dev.hindsight.conformance.http;
 
 import static dev.hindsight.conformance.http.OnSmallCluster.numbered;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.node.Polling;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What fits a gateway's memory gets a serving copy once queries come. */
 class CopyBuildingTest {
@@ -41,6 +43,25 @@ class CopyBuildingTest {
         gateway.send("POST", "/load?graph=urn:g&replace=true", TRIPLES, numbered(10_000)).ok();
       }
       assertTrue(comesFromACopy(gateway, "SELECT ?o { <urn:s7> <urn:p> ?o }", 40));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aDeadStoresCopyOutlastsTheReplacementOfAStoreWithAPrefix() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client gateway = cluster.gateway();
+      String query = "SELECT ?o { <urn:s> <urn:q> ?o }";
+      gateway.send("POST", "/load?store=b", TRIPLES, "<urn:s> <urn:q> <urn:o> .").ok();
+      gateway.send("POST", "/claim?store=a&prefix=http://doc/").ok();
+      SmallCluster.await(() -> comesFromACopy(gateway, query, 1));
+      cluster.networks.stop("b");
+
+      gateway.send("POST", "/load?store=a&replace=true", TRIPLES, numbered(10)).ok();
+
+      // The copy ends when it comes to that commit, which a query may overtake.
+      String target = "/sparql?cache=off&query=" + Client.encode(query);
+      assertFalse(Polling.await(Duration.ofSeconds(30), () -> gateway.get(target).status() != 200));
     }
   }
 }

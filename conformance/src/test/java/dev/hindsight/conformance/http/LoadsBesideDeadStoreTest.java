@@ -35,6 +35,24 @@ class LoadsBesideDeadStoreTest {
     }
   }
 
+  @Test
+  void neitherDoQuadsThatWaitForItAndNameNoStore(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client gateway = cluster.gateway();
+      put(gateway).ok();
+      cluster.networks.stop("b");
+      byte[] file = "<urn:s> <urn:p> <urn:o> <urn:store:b> .\n".repeat(15_000).getBytes(UTF_8);
+      for (int i = 0; i < 4; i++) {
+        Client.HTTP.sendAsync(
+            gateway.with("Content-Type", "application/n-quads").request("POST", "/load", file),
+            HttpResponse.BodyHandlers.discarding());
+      }
+      SmallCluster.await(() -> FOUR_RUNNING.matcher(gateway.get("/metrics").body()).find());
+
+      put(gateway).ok();
+    }
+  }
+
   private static Client.Reply put(Client gateway) {
     return gateway.send("PUT", "/data?store=a&timeout=15", TRIPLES, numbered(1));
   }

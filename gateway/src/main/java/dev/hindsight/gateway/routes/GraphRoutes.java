@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The Graph Store Protocol, the export of every graph, and bulk loads. */
 final class GraphRoutes {
+  /** The lane of uploads whose own graphs decide where they go. */
+  private static final int ANY_STORE = -1;
+
   /** Any label that a store may hold. No IRI begins so. */
   private static final Pattern BLANK = Pattern.compile("(?s)_:.+");
 
@@ -284,6 +287,11 @@ final class GraphRoutes {
   /** Where an upload goes, as far as can be told before it is read. */
   private static int likelyStore(Call call, Commits commits) {
     String graph = call.parameters().one("graph");
+    if (graph == null
+        && call.parameters().one("store") == null
+        && !UploadedFiles.statesTriples(call)) {
+      return ANY_STORE;
+    }
     Catalog known = call.backend().ledger().latest();
     int home = graph == null || known == null ? -1 : known.home(Term.iri(graph));
     return home >= 0 ? home : commits.store().id();

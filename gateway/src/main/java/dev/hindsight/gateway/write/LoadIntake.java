@@ -103,6 +103,11 @@ final class LoadIntake {
     }
   }
 
+  /** Whether its statements travel as segments. */
+  boolean isBulk() {
+    return bulk != null;
+  }
+
   /** Commits as one of the request's {@link Attempts}, and returns the version. */
   long commit(Pending pending) {
     if (bulk != null) {
@@ -113,13 +118,10 @@ final class LoadIntake {
           : commits.commit(bulk, rest, pending);
     }
     List<Quad> quads = sinks.stream().flatMap(sink -> sink.held.stream()).toList();
-    Write small =
+    return commits.commit(
         Write.of(rest.clearedGraphs(), deleting ? quads : List.of(), deleting ? List.of() : quads)
-            .withHomes(rest.homes());
-    // In the Graph Store Protocol, a few statements are an ordinary write.
-    return call.exchange().path().startsWith("/load")
-        ? StorePatience.commit(call, () -> commits.commit(small, pending))
-        : commits.commit(small, pending);
+            .withHomes(rest.homes()),
+        pending);
   }
 
   /** Does nothing after a commit. */

@@ -8,7 +8,10 @@ import dev.hindsight.writer.BulkLoad;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** Gives the store of a load that travels as an ordinary write as long as that of any load. */
+/**
+ * Gives a load's store its minute in the steps that would wait only seconds: the reads before its
+ * commit, and the commit of a few statements, which travel as an ordinary write.
+ */
 final class StorePatience {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -19,14 +22,23 @@ final class StorePatience {
 
   private StorePatience() {}
 
-  /** Tries a commit again while it fails, unapplied, for want of a store. Gives its version. */
-  static long commit(Call call, LongSupplier commit) {
+  /**
+   * Tries a commit again while it fails, unapplied, for want of a store. Gives its version.
+   *
+   * @param bulk whether it is a {@link BulkLoad}, whose own commit waits, and can be tried only
+   *     once
+   */
+  static long commit(Call call, boolean bulk, LongSupplier commit) {
+    // In the Graph Store Protocol, a few statements are an ordinary write.
+    if (!bulk && !call.exchange().path().startsWith("/load")) {
+      return commit.getAsLong();
+    }
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
     while (true) {
       try {
         return commit.getAsLong();
       } catch (HindsightException failure) {
-        if (!lacksStore(failure)
+        if (!(bulk ? failure.code() == ErrorCode.STORE_UNREACHABLE : lacksStore(failure))
             || System.nanoTime() - endNanos > 0
             || call.deadline().remainingMillis() < TRY_MILLIS) {
           throw failure;
@@ -34,6 +46,7 @@ final class StorePatience {
       }
       Fiber.sleepNanos(PAUSE_NANOS);
       call.exchange().check();
+      call.renewCatalog();
     }
   }
 

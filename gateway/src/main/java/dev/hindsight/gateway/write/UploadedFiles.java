@@ -152,13 +152,17 @@ public final class UploadedFiles {
       // A token may have been revoked, or a graph made, while the files came.
       call.renewCatalog();
       long version =
-          Attempts.run(
+          StorePatience.commit(
               call,
-              commits,
-              pending -> {
-                upload.created = mayCreate && !new Reads(call, pending).existed(graph);
-                return intake.commit(pending);
-              });
+              intake.isBulk(),
+              () ->
+                  Attempts.run(
+                      call,
+                      commits,
+                      pending -> {
+                        upload.created = mayCreate && !new Reads(call, pending).existed(graph);
+                        return intake.commit(pending);
+                      }));
       return new Result(
           upload.omissions.addedTo(
               Json.object(
@@ -182,9 +186,18 @@ public final class UploadedFiles {
 
   /** Whether the request says that its body is in a syntax that names graphs. */
   public static boolean statesQuads(Call call) {
-    Syntax syntax =
-        stated(call.parameters().one("format"), call.exchange().mediaType(), nameOf(call));
+    Syntax syntax = stated(call);
     return syntax == Syntax.N_QUADS || syntax == Syntax.TRIG;
+  }
+
+  /** Whether the body is known to name no graph. */
+  public static boolean statesTriples(Call call) {
+    Syntax syntax = stated(call);
+    return syntax == Syntax.N_TRIPLES || syntax == Syntax.TURTLE || syntax == Syntax.RDF_XML;
+  }
+
+  private static @Nullable Syntax stated(Call call) {
+    return stated(call.parameters().one("format"), call.exchange().mediaType(), nameOf(call));
   }
 
   /** A stated format decides; then a media type that is particular to RDF; then the file's name. */
