@@ -130,9 +130,9 @@ final class Base {
    * The files may hold some commits past their position. Applying those again ends in the same
    * state, so the copy is exact once it has applied all that there were when it got the files.
    */
-  private void resumeFrom(Position position) {
-    if (snapshot().wasEmptiedAfter(position.version())) {
-      copy.end("a store was emptied");
+  void resumeFrom(Position position) {
+    if (!position.leadsTo(snapshot())) {
+      copy.end("the ledger was rebuilt, or a store dropped or emptied");
     }
     lagging().forEach(store -> copy.reached(store, position));
   }
