@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.storage.MergePolicy.Candidate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,13 @@ class MergePolicyTest {
       most = Math.max(most, segments.size());
     }
     return new Outcome((double) written / (LOADS * rowsEach), most);
+  }
+
+  @Test
+  void smallSegmentsThatHavePiledUpAreMergedWithoutALargeOne() {
+    List<Candidate> segments = new ArrayList<>(List.of(new Candidate(30_000, 0, Long.MAX_VALUE)));
+    segments.addAll(Collections.nCopies(10, new Candidate(20, 0, Long.MAX_VALUE)));
+    assertEquals(1, MergePolicy.start(segments, MergePolicy.RATIO));
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class BulkLoad {
         new Uploads(
             workshop.network(),
             workshop.waiters(),
-            committer,
+            committer.catalogs(),
             committer.laggards(),
             file -> file.toFile().getUsableSpace(),
             id);
@@ -362,7 +362,7 @@ public final class BulkLoad {
             () -> {
               finished = finished == null ? finish() : finished;
               // If the ledger is away, the commit will wait for it.
-              committer.awaitLayout();
+              committer.catalogs().awaitLayout();
               uploads.followMoves();
               uploads.awaitStragglers();
               return finished;
@@ -403,7 +403,7 @@ public final class BulkLoad {
     }
     awaitBuilders();
     check();
-    graphs.settle(committer.known());
+    graphs.settle(committer.catalogs().latest());
     LoadContents contents = new LoadContents(statistics, graphs);
     declare(contents);
     return split -> {
@@ -416,13 +416,13 @@ public final class BulkLoad {
   }
 
   private void declare(LoadContents contents) {
-    var declarations = contents.declarations(committer.known());
+    var declarations = contents.declarations(committer.catalogs().latest());
     for (Consumer<CommitRecordBuilder> names : declarations) {
       committer.describe(Write.EMPTY, names, workshop.waiters()).join();
     }
     if (!declarations.isEmpty()) {
       // On an older catalog, the load's own record would list them all again.
-      committer.snapshot().join();
+      committer.catalogs().snapshot().join();
     }
   }
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -44,17 +43,11 @@ import org.jspecify.annotations.Nullable;
  * never to commit. So a write applies at most once. A load also outwaits a ledger that takes
  * nothing, and offers it the same commit again.
  */
-public final class Committer implements Uploads.Layouts {
+public final class Committer {
   private static final long PATIENCE_MILLIS = 3_000;
   private static final long ANSWER_MILLIS = 10_000;
   private static final long LOAD_APPLYING_MILLIS = 300_000;
   private static final long LAST_BACK_OFF_MILLIS = 200;
-
-  /** A catalog older than this is refreshed in the background, to learn of new followers. */
-  private static final long REFRESH_MILLIS = 1_000;
-
-  /** A catalog older than this may give ids that are near the ledger's floor. */
-  private static final long TOO_OLD_MILLIS = 5_000;
 
   private final Network network;
   private final LedgerClient ledger;
@@ -66,8 +59,7 @@ public final class Committer implements Uploads.Layouts {
   private final AnsweringShards answering = new AnsweringShards();
   private final WritePacing patience;
   private final WritesInFlight admission = new WritesInFlight();
-  private final AtomicBoolean refreshing = new AtomicBoolean();
-  private volatile long refreshedMillis;
+  private final KnownCatalog catalogs;
   private volatile ObjLongConsumer<int[]> onConfirmed = (_, _) -> {};
 
   /** The origin must be random. */
@@ -79,7 +71,7 @@ public final class Committer implements Uploads.Layouts {
     this.timers = timers;
     this.origin = origin;
     patience = new WritePacing(ledger.isRelayed(), timers.nowMillis());
-    refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;
+    catalogs = new KnownCatalog(ledger, timers);
   }
 
   /** It is told the shards and the version of each write before that is acknowledged. */
@@ -134,53 +126,21 @@ public final class Committer implements Uploads.Layouts {
   }
 
   private CompletableFuture<Long> start(Attempt attempt) {
-    long now = timers.nowMillis();
-    Catalog known = ledger.latest();
-    if (known == null || now - refreshedMillis >= TOO_OLD_MILLIS) {
+    Catalog known = catalogs.recent();
+    if (known == null) {
       attempt.refresh();
-      return attempt.result;
+    } else {
+      attempt.splitter.execute(() -> attempt.begin(known, false));
     }
-    refreshLayout();
-    attempt.splitter.execute(() -> attempt.begin(known, false));
     return attempt.result;
   }
 
-  @Override
-  public Layout layout() {
-    return known().layout();
-  }
-
-  @Override
-  public void refreshLayout() {
-    if (timers.nowMillis() - refreshedMillis >= REFRESH_MILLIS
-        && refreshing.compareAndSet(false, true)) {
-      snapshot().whenComplete((_, _) -> refreshing.set(false));
-    }
-  }
-
-  @Override
-  public void awaitLayout() {
-    snapshot().exceptionally(_ -> known()).join();
+  KnownCatalog catalogs() {
+    return catalogs;
   }
 
   Laggards laggards() {
     return laggards;
-  }
-
-  /** The last catalog that this process has seen. Only after a snapshot has been taken. */
-  Catalog known() {
-    return requireNonNull(ledger.latest());
-  }
-
-  CompletableFuture<Catalog> snapshot() {
-    long asked = timers.nowMillis();
-    return ledger
-        .snapshot()
-        .thenApply(
-            catalog -> {
-              refreshedMillis = asked;
-              return catalog;
-            });
   }
 
   /**
@@ -305,7 +265,8 @@ public final class Committer implements Uploads.Layouts {
     }
 
     void refresh() {
-      snapshot()
+      catalogs
+          .snapshot()
           .whenComplete(
               (catalog, failure) -> {
                 if (failure == null) {

@@ -34,7 +34,7 @@ final class PrefixClaims {
    */
   synchronized Catalog makeRoom(Map<Term, Integer> graphs, long otherBytes) {
     while (true) {
-      Catalog catalog = Fiber.await(committer.snapshot());
+      Catalog catalog = Fiber.await(committer.catalogs().snapshot());
       GraphHomes homes = catalog.homes();
       List<Term> coming =
           graphs.keySet().stream().filter(graph -> homes.home(graph) == GraphHomes.NONE).toList();

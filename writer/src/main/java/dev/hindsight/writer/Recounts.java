@@ -89,7 +89,7 @@ public final class Recounts {
   private void tend(int store, Progress progress) {
     long beganMillis = Timers.SYSTEM.nowMillis();
     try {
-      Catalog catalog = committer.known();
+      Catalog catalog = committer.catalogs().latest();
       correct(catalog, store, excesses(catalog, store));
       progress.countedCommit = lastCommit(catalog, store);
       long now = Timers.SYSTEM.nowMillis();
@@ -148,7 +148,7 @@ public final class Recounts {
     if (excesses.isEmpty()) {
       return;
     }
-    Catalog now = Fiber.await(committer.snapshot());
+    Catalog now = Fiber.await(committer.catalogs().snapshot());
     excesses
         .entrySet()
         .removeIf(

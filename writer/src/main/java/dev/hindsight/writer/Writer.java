@@ -73,7 +73,7 @@ public final class Writer implements AutoCloseable {
     }
     return CompletableFuture.runAsync(
             () -> {
-              Homes homes = new Homes(committer.known(), write);
+              Homes homes = new Homes(committer.catalogs().latest(), write);
               Map<Term, Integer> graphs = new HashMap<>(homes.assigned());
               write
                   .inserts()
