@@ -27,14 +27,22 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
    * guess takes more than half of the account.
    */
   public void expect(long bytes) {
+    if (!tryExpect(bytes)) {
+      throw spent();
+    }
+  }
+
+  /** The same, saying whether there was room. */
+  public boolean tryExpect(long bytes) {
     long wanted = Math.min(bytes, limitBytes() / 2);
     long more = wanted - charge(held.get());
     if (more > 0) {
       if (!root.take(more, wanted)) {
-        throw spent();
+        return false;
       }
       advanceBytes = wanted;
     }
+    return true;
   }
 
   /** Whether other requests hold so much that a new long answer is better refused. */

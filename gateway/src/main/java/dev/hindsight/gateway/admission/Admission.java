@@ -46,6 +46,7 @@ public final class Admission {
   private final IdentityHashMap<EventExecutor, List<Lane>> lanes = new IdentityHashMap<>();
   private final WriteGate writes = new WriteGate(System.nanoTime());
   private final MemoryTurn memoryTurn = new MemoryTurn();
+  private final SnapshotDelay snapshots = new SnapshotDelay();
   private final ShapeCosts costs = new ShapeCosts();
   private final List<Lane> contended = new ArrayList<>();
   private final Map<StoreOnLoop, Lane> congested = new ConcurrentHashMap<>();
@@ -96,6 +97,10 @@ public final class Admission {
 
   public MemoryTurn memoryTurn() {
     return memoryTurn;
+  }
+
+  public SnapshotDelay snapshots() {
+    return snapshots;
   }
 
   public ShapeCosts costs() {

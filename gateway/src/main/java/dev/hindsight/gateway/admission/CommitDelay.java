@@ -13,10 +13,12 @@ public final class CommitDelay {
 
   static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int TIMED = 5;
+  private static final int COLD_COMMITS = 100;
 
   private final LinkedHashMap<Object, Long> startNanos = new LinkedHashMap<>();
   private final ArrayDeque<Long> tookNanos = new ArrayDeque<>();
   private long lastEndNanos;
+  private long ended;
 
   public synchronized void began(Object write, long now) {
     startNanos.put(write, now);
@@ -29,6 +31,7 @@ public final class CommitDelay {
     }
     tookNanos.add(now - requireNonNull(startNanos.remove(write)));
     lastEndNanos = now;
+    ended++;
   }
 
   /**
@@ -44,6 +47,12 @@ public final class CommitDelay {
     }
     long eldest = now - startNanos.firstEntry().getValue();
     return Math.max(usual, tookNanos.isEmpty() ? eldest : Math.min(eldest, now - lastEndNanos));
+  }
+
+  /** Whether the process has made few commits, and none lately. The next may take seconds. */
+  synchronized boolean isCold(long now) {
+    forgetOld(now);
+    return tookNanos.isEmpty() && ended < COLD_COMMITS;
   }
 
   private void forgetOld(long now) {

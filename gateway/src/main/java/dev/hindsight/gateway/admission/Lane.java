@@ -46,12 +46,13 @@ public final class Lane {
 
   /**
    * No request is refused once it is older than this, since that would be neither quick nor cheap.
-   * It counts from the request's arrival, over every lane, holder and replica that it meets.
+   * It counts from the request's arrival, over every lane, holder and replica that it meets. The
+   * rest of the second that clients are promised is for the way there and back.
    */
-  public static final long MOST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  public static final long MOST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** Outlasts a stall that is not yet overload, with time to catch up. */
-  private static final long UNPROMISED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  private static final long UNPROMISED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -436,8 +437,8 @@ public final class Lane {
 
   private synchronized List<Ticket> takeStale() {
     long now = clock.nanos();
-    // A loop that is late was about as late in reading the request.
-    long mostWaitNanos = UNPROMISED_WAIT_NANOS - width.lateNanos(now);
+    // A loop that is late may not look again before it is too late.
+    long mostWaitNanos = Math.min(UNPROMISED_WAIT_NANOS, MOST_WAIT_NANOS - width.lateNanos(now));
     List<Ticket> stale =
         queues.values().stream()
             .flatMap(ArrayDeque::stream)

@@ -35,6 +35,10 @@ public final class WriteGate {
 
   private static final int COMMITS_PER_ROUND = 3;
   private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Time for a few commits of a cold cluster under load, which take three or four seconds. */
+  private static final long COLD_RIVALRY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private static final int MOST_HEARD = 256;
 
   private record Heard(CommitRecord record, long nanos) {}
@@ -88,6 +92,7 @@ public final class WriteGate {
     boolean troubled = strained || now - lostNanos < TROUBLE_NANOS;
     if ((spare < (long) COMMITS_PER_RIVAL * admitted.size()
             && spare < COMMITS_PER_RIVAL * rivals(reads))
+        || (timeoutNanos < COLD_RIVALRY_NANOS && delay.isCold(now) && rivals(reads) > 0)
         || (troubled
             && spare < COMMITS_FOR_A_CROWD
             && hasChanged(reads, now - COMMITS_PER_ROUND * commitNanos))) {

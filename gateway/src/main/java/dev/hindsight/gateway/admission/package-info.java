@@ -9,7 +9,7 @@
  * <ul>
  *   <li>There is a burst, or a stall of under half a second: Requests are queued.
  *   <li>A queue stands for longer, or steady traffic has doubled: It is cut to about 20 ms of work.
- *       A request that finds it full, or has waited for 0.7 s, is refused.
+ *       A request that finds it full, or has waited for 0.6 s, is refused.
  *   <li>A gateway is new, or short of CPU: It runs fewer requests at once, and refuses those that
  *       it could not start in time.
  *   <li>One store is overloaded or stalled: Queries that need it move to a lane of their own, whose
@@ -19,8 +19,8 @@
  *       time for ten commits.
  *   <li>Heavy queries or loads wait: More are refused once a turn takes half their {@code timeout}
  *       to come.
- *   <li>A connection ignores {@code Retry-After} during a flood: Its 429s are held back for up to 1
- *       s.
+ *   <li>A connection ignores {@code Retry-After} during a flood: Its 429s are held back for up to
+ *       0.75 s.
  *   <li>Light queries are running: Heavy queries, and any that have computed for half a second,
  *       share a tenth of the time.
  * </ul>

@@ -111,10 +111,16 @@ public final class Call implements AutoCloseable {
   }
 
   public Catalog renewCatalog() {
+    long askedNanos = System.nanoTime();
     try {
       catalog = exchange.await(backend.ledger().snapshot());
     } catch (HindsightException failure) {
       throw backend.callers().asToldTo(caller, failure);
+    } finally {
+      backend
+          .admission()
+          .snapshots()
+          .waited(System.nanoTime() - askedNanos, backend.ledger()::snapshot);
     }
     return catalog;
   }

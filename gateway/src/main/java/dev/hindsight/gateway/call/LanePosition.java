@@ -62,8 +62,11 @@ final class LanePosition implements Congestion {
 
   private void enter(Lane lane, long millis, Runnable placed) {
     timeoutMillis = millis;
-    if (light && mayRefuse()) {
-      exchange.recipient().checkRoom();
+    if (mayRefuse()) {
+      admission.snapshots().check(timeoutNanos());
+      if (light) {
+        exchange.recipient().checkRoom();
+      }
     }
     ticket = ticketFor(lane, ageNanos());
     exchange.response().whenStalled(this::standAside);
@@ -136,7 +139,8 @@ final class LanePosition implements Congestion {
 
   private Lane.Ticket ticketFor(Lane lane, long ageNanos) {
     try {
-      return lane.enter(client, ageNanos, timeoutNanos() - ageNanos);
+      return lane.enter(
+          client, ageNanos, timeoutNanos() - (System.nanoTime() - exchange.arrivalNanos()));
     } catch (HindsightException refusal) {
       throw heldBack(refusal, lane);
     }
@@ -175,12 +179,12 @@ final class LanePosition implements Congestion {
   }
 
   long ageNanos() {
-    return System.nanoTime() - exchange.arrivalNanos();
+    return exchange.ageNanos();
   }
 
   @Override
   public boolean mayRefuse() {
-    return ageNanos() <= Lane.MOST_WAIT_NANOS && !exchange.response().isCommitted();
+    return exchange.mayRefuse();
   }
 
   /**

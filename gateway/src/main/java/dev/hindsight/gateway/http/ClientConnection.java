@@ -49,6 +49,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   private final ConnectionMemory memory;
+  private final LoopLag lag;
   private final Consumer<Exchange> handler;
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
   private long pipelinedBytes;
@@ -65,8 +66,16 @@ final class ClientConnection extends ChannelDuplexHandler {
   private @Nullable CompletableFuture<Void> writable;
   private @Nullable Future<?> watch;
   private int quietMinutes;
+  private long unacceptedNanos;
 
-  ClientConnection(Channel channel, ConnectionMemory memory, Consumer<Exchange> handler) {
+  ClientConnection(
+      Channel channel,
+      ConnectionMemory memory,
+      LoopLag lag,
+      LoopLag listenerLag,
+      Consumer<Exchange> handler) {
+    this.lag = lag;
+    unacceptedNanos = listenerLag.nanos(System.nanoTime());
     this.channel = channel;
     this.memory = memory;
     this.handler = handler;
@@ -111,7 +120,9 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private void take(Object message) {
     if (message instanceof HttpRequest request && !closing) {
-      current = new Exchange(this, request);
+      current =
+          new Exchange(this, request, Math.max(unacceptedNanos, lag.nanos(System.nanoTime())));
+      unacceptedNanos = 0;
       started = false;
       handled = false;
     }

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
@@ -50,6 +51,9 @@ public final class Exchange {
   private static final int EXPECTED_PER_TEXT_BYTE = 16;
 
   private static final int SHORT_TEXT_BYTES = 16 << 10;
+  private static final int MOST_ARRIVAL_SECONDS = 30;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MOST_PAUSES = 600;
 
   private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -62,6 +66,10 @@ public final class Exchange {
   private final RequestMemory memory = new RequestMemory(MemoryAccount.PROCESS);
   private final MemoryAccount.Holding texts = memory.hold();
   private final long arrivalNanos = System.nanoTime();
+
+  /** For how long it may have waited to be read. That brings no deadline forward. */
+  private final long unseenNanos;
+
   private @Nullable Parameters parameters;
   private @Nullable HindsightException interruption;
   private @Nullable CompletableFuture<?> awaited;
@@ -75,7 +83,8 @@ public final class Exchange {
   private @Nullable Map<String, Object> notes;
   private Runnable releaseAnswer = () -> {};
 
-  Exchange(ClientConnection connection, HttpRequest request) {
+  Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
+    this.unseenNanos = unseenNanos;
     this.connection = connection;
     this.request = request;
     if (!request.uri().startsWith("/")) {
@@ -127,8 +136,17 @@ public final class Exchange {
     releaseAnswer = release;
   }
 
+  /** One too old to be refused waits for room, unless such texts seem to wait for each other. */
   private void holdText(long bytes) {
-    texts.add(COPIES_OF_TEXT * bytes);
+    long wanted = texts.bytes() + COPIES_OF_TEXT * bytes;
+    for (int pause = 0; !texts.tryResize(wanted); pause++) {
+      HindsightException refusal = texts.refusalOf(wanted);
+      if (mayRefuse() || refusal.code() != ErrorCode.OVERLOADED || pause == MOST_PAUSES) {
+        throw refusal;
+      }
+      Fiber.sleepNanos(PAUSE_NANOS);
+      check();
+    }
   }
 
   void holdHead() {
@@ -222,6 +240,16 @@ public final class Exchange {
     return arrivalNanos;
   }
 
+  /** For how long its client may have waited. */
+  public long ageNanos() {
+    return System.nanoTime() - arrivalNanos + unseenNanos;
+  }
+
+  /** See {@link Lane#MOST_WAIT_NANOS}. */
+  public boolean mayRefuse() {
+    return ageNanos() <= Lane.MOST_WAIT_NANOS && !response.isCommitted();
+  }
+
   /** How long ago this connection was last told to retry later. */
   public long nanosSinceRefusal() {
     return System.nanoTime() - connection.refusedNanos;
@@ -268,13 +296,17 @@ public final class Exchange {
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
   public byte[] bytes() {
-    if (HttpUtil.getContentLength(request, 0L) > MAX_TEXT_BYTES) {
+    long declared = HttpUtil.getContentLength(request, 0L);
+    if (declared > MAX_TEXT_BYTES) {
       throw tooLarge();
+    }
+    expectText(declared);
+    if (declared > SHORT_TEXT_BYTES) {
+      lapseIfSlow(declared, 0);
     }
     byte[] whole = body.whole();
     if (whole != null) {
       holdText(whole.length);
-      expectText(whole.length);
     }
     try {
       byte[] sent = whole != null ? whole : readAll(stream());
@@ -306,10 +338,31 @@ public final class Exchange {
     return all.toByteArray();
   }
 
+  /** Sets room aside, so that a refusal comes now. An older request does without, if it must. */
   private void expectText(long bytes) {
-    if (bytes > SHORT_TEXT_BYTES) {
-      memory.expect(EXPECTED_PER_TEXT_BYTE * bytes);
+    if (bytes > SHORT_TEXT_BYTES
+        && !memory.tryExpect(EXPECTED_PER_TEXT_BYTE * bytes)
+        && mayRefuse()) {
+      throw MemoryAccount.spent();
     }
+  }
+
+  /** A client keeps room for a text that it has only announced while that comes at a fair pace. */
+  private void lapseIfSlow(long declared, long heldBefore) {
+    loop()
+        .schedule(
+            () -> {
+              if (body.hasArrived() || response.hasEnded()) {
+                return;
+              }
+              if ((texts.bytes() - heldBefore) / COPIES_OF_TEXT < declared / MOST_ARRIVAL_SECONDS) {
+                memory.expectNothing();
+              } else {
+                lapseIfSlow(declared, texts.bytes());
+              }
+            },
+            1,
+            TimeUnit.SECONDS);
   }
 
   private static HindsightException tooLarge() {

@@ -46,6 +46,7 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup loops;
   private volatile @Nullable SslContext tls;
   private final ChannelGroup connections;
+  private final Map<EventExecutor, LoopLag> lags = new HashMap<>();
   private final Channel listener;
 
   /**
@@ -68,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
+    loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -100,18 +102,24 @@ public final class HttpServer implements AutoCloseable {
                         .addLast(
                             memory,
                             new HttpServerCodec(limits, MAX_PIPELINED),
-                            new ClientConnection(channel, memory, handler));
+                            new ClientConnection(
+                                channel, memory, lagOf(channel), lagOf(channel.parent()), handler));
                   }
                 })
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      lags.values().forEach(LoopLag::close);
       throw new HindsightException(
           ErrorCode.NOT_READY,
           "cannot listen on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
     }
     listener = bound.channel();
+  }
+
+  private LoopLag lagOf(Channel channel) {
+    return requireNonNull(lags.get(channel.eventLoop()));
   }
 
   public int port() {
@@ -171,5 +179,6 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     connections.close().awaitUninterruptibly();
+    lags.values().forEach(LoopLag::close);
   }
 }

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
-import dev.hindsight.gateway.admission.Lane;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
@@ -156,8 +155,7 @@ public abstract sealed class Answer implements ResultSink
 
   /** Long rows need more room, and only they make the buffer outgrow its usual size. */
   private void begin() {
-    boolean isYoung = System.nanoTime() - exchange.arrivalNanos() <= Lane.MOST_WAIT_NANOS;
-    if (isYoung && exchange.memory().isCrowdedOut()) {
+    if (exchange.mayRefuse() && exchange.memory().isCrowdedOut()) {
       throw MemoryAccount.spent();
     }
     long room =

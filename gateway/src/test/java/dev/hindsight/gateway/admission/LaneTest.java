@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a lane in simulated time, in front of a server that does 5,000 requests a second. */
 class LaneTest implements Lane.Clock {
@@ -438,7 +439,7 @@ class LaneTest implements Lane.Clock {
     for (int i = 0; i < 20_000; i++) {
       last = lane.spaceRefusal();
     }
-    assertEquals(1000, last / MILLI);
+    assertEquals(750, last / MILLI);
   }
 
   @Test
@@ -454,6 +455,25 @@ class LaneTest implements Lane.Clock {
     Lane narrow = new Lane("queries", new Lane.Size(1, 0, 1, 0.5), this);
     IntStream.range(0, 5).forEach(_ -> narrow.enter("a", 2 * SECOND, timeoutNanos));
     assertEquals(4, narrow.waiting());
+  }
+
+  /** As on a gateway that has just started, on a fraction of a core. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void requestsThatAStarvedLoopReadsLateAreRefusedOrEndInTime() {
+    timeoutNanos = 5 * SECOND;
+    int admitted = 0;
+    for (int sent = 0; sent < 200; sent++) {
+      try {
+        lane.enter("a", 2 * SECOND, timeoutNanos);
+        admitted++;
+      } catch (HindsightException _) {
+        refused.add("a");
+      }
+    }
+
+    int finishedPerSecond = 10;
+    assertTrue(admitted <= finishedPerSecond * timeoutNanos / SECOND, admitted + " were let in");
   }
 
   @Test

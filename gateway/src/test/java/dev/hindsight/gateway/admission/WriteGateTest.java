@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteGateTest {
   private static final long MILLI = 1_000_000;
@@ -83,6 +84,31 @@ class WriteGateTest {
     gate.lost(now);
     assertFalse(admits(gate, READS, false, TIMEOUT));
     assertTrue(admits(gate, OTHER, false, TIMEOUT));
+  }
+
+  @Test
+  void aGatewayThatHasTimedNoCommitTakesOnlyPatientRivals() {
+    gate.admit("first", READS);
+
+    assertFalse(admits(gate, READS, false, TIMEOUT));
+    assertTrue(admits(gate, OTHER, false, TIMEOUT));
+    assertTrue(admits(gate, READS, false, 30 * TIMEOUT));
+    timeACommit(gate, 10);
+    assertTrue(admits(gate, READS, false, TIMEOUT));
+  }
+
+  /** Rivals on other gateways show only in their commits, of which there have been none. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rivalsOnFourColdGatewaysAreNoMoreThanCanWinInTime() {
+    long commitNanos = 4000 * MILLI;
+    long admitted =
+        Stream.generate(() -> new WriteGate(0))
+            .limit(4)
+            .filter(each -> admits(each, READS, false, TIMEOUT))
+            .count();
+
+    assertTrue(admitted * commitNanos <= TIMEOUT, admitted + " were let in");
   }
 
   private record Update(WriteGate gate, long arrivalNanos) {}

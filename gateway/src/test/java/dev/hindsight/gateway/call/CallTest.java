@@ -50,6 +50,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through the lanes. Each test's steps run in the fiber of one real request. */
 class CallTest {
@@ -63,6 +64,7 @@ class CallTest {
   private volatile Function<Call, Object> steps = _ -> "";
   private volatile Admission.Kind kind = Admission.Kind.LIGHT;
   private volatile long version = 1;
+  private volatile long ledgerMillis;
   private volatile double predictedMicros;
 
   CallTest(@TempDir Path scratch) {
@@ -73,9 +75,7 @@ class CallTest {
                 new Class<?>[] {LedgerClient.class},
                 (_, method, _) ->
                     switch (method.getName()) {
-                      case "snapshot" ->
-                          CompletableFuture.completedFuture(
-                              Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()));
+                      case "snapshot" -> snapshot();
                       case "isRelayed" -> false;
                       default -> null;
                     });
@@ -98,6 +98,14 @@ class CallTest {
             Runnable::run,
             Runnable::run,
             scratch);
+  }
+
+  private CompletableFuture<Catalog> snapshot() {
+    return new CompletableFuture<Catalog>()
+        .completeOnTimeout(
+            Catalog.of(Layout.EMPTY).skippedTo(version, Map.of()),
+            ledgerMillis,
+            TimeUnit.MILLISECONDS);
   }
 
   @AfterEach
@@ -145,6 +153,46 @@ class CallTest {
         });
 
     assertEquals("2", ask(call -> admit(call).catalog().version()));
+  }
+
+  @Test
+  void aLedgerThatIsBehindGivesRefusalsUntilItHasCaughtUp() throws Exception {
+    steps = call -> call.catalog().version();
+    ledgerMillis = 1500;
+    awaitStatus(429);
+    assertEquals(200, server.send(server.request("/?timeout=60")).statusCode());
+
+    ledgerMillis = 0;
+    awaitStatus(200);
+  }
+
+  private void awaitStatus(int wanted) throws Exception {
+    for (int sent = 0; server.send(server.request("/?timeout=1")).statusCode() != wanted; sent++) {
+      assertTrue(sent < 20, "no " + wanted);
+      Thread.sleep(200);
+    }
+  }
+
+  @Test
+  void aRequestThatWaitedForAStalledLoopIsTooOldToRefuse() throws Exception {
+    steps = Call::mayRefuse;
+    CompletableFuture<Void> stalled = new CompletableFuture<>();
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    server
+        .loops()
+        .execute(
+            () -> {
+              stalled.complete(null);
+              sent.join();
+              Fiber.sleepNanos(2 * Lane.MOST_WAIT_NANOS);
+            });
+    stalled.join();
+    try (Socket socket =
+        server.open("GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")) {
+      sent.complete(null);
+
+      assertTrue(new String(socket.getInputStream().readAllBytes(), UTF_8).endsWith("false"));
+    }
   }
 
   @Test
@@ -261,6 +309,27 @@ class CallTest {
   void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
     assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
     assertEquals("3", ask(call -> triesAfter(Lane.MOST_WAIT_NANOS, call)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
+    String answer =
+        ask(
+            call -> {
+              call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
+              Fiber.sleepNanos(Lane.MOST_WAIT_NANOS);
+              int[] tries = {0};
+              return call.carryThrough(
+                  () -> {
+                    if (++tries[0] < 20) {
+                      throw MemoryAccount.spent();
+                    }
+                    return "done";
+                  });
+            });
+
+    assertEquals("done", answer);
   }
 
   @Test

@@ -1,0 +1,58 @@
+package dev.hindsight.gateway.admission;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Refuses requests that would time out waiting for a ledger or relay that is behind. No lane can
+ * tell that on a gateway with few requests in hand. For any thread.
+ */
+public final class SnapshotDelay {
+  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final AtomicBoolean probing = new AtomicBoolean();
+  private volatile long lastNanos;
+
+  /** The lesser of the last two, since one alone may have met a pause. */
+  private volatile long delayNanos;
+
+  /** Hears of a wait. After a long one it takes snapshots of its own, until one comes quickly. */
+  public void waited(long nanos, Supplier<CompletableFuture<?>> snapshots) {
+    if (nanos > SLOW_NANOS && probing.compareAndSet(false, true)) {
+      probe(snapshots);
+    }
+  }
+
+  private void probe(Supplier<CompletableFuture<?>> snapshots) {
+    long start = System.nanoTime();
+    snapshots
+        .get()
+        .whenComplete(
+            (_, failure) -> {
+              long took = System.nanoTime() - start;
+              // A ledger that is down is not overloaded, and requests should say so.
+              if (failure == null && took > SLOW_NANOS) {
+                delayNanos = Math.min(lastNanos, took);
+                lastNanos = took;
+                probe(snapshots);
+              } else {
+                delayNanos = 0;
+                lastNanos = 0;
+                probing.set(false);
+              }
+            });
+  }
+
+  /** Refuses a request whose time left is less than a snapshot takes. */
+  public void check(long leftNanos) {
+    long delay = delayNanos;
+    if (delay > 0 && delay > leftNanos) {
+      throw new HindsightException(
+          ErrorCode.OVERLOADED, "the ledger is too far behind for this request's timeout");
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.hindsight.gateway.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.gateway.TestServer;
+import dev.hindsight.gateway.admission.Lane;
+import dev.hindsight.wire.Fiber;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A long text is refused before it is sent, or not at all. */
+class TextMemoryTest {
+  private static final int BYTES = 2 << 20;
+  private static final String HEAD = "POST / HTTP/1.1\r\nContent-Length: " + BYTES + "\r\n\r\n";
+
+  private final MemoryAccount.Holding others = MemoryAccount.PROCESS.open();
+  private final CompletableFuture<Exchange> begun = new CompletableFuture<>();
+  private volatile long delayNanos;
+  private final TestServer server =
+      new TestServer(
+          exchange -> {
+            Fiber.sleepNanos(delayNanos);
+            exchange.loop().execute(() -> begun.complete(exchange));
+            exchange.response().json(200, exchange.bytes().length);
+          });
+
+  @AfterEach
+  void stop() {
+    others.close();
+    server.close();
+  }
+
+  private static String status(Socket socket) throws IOException {
+    socket.setSoTimeout(20_000);
+    return new String(socket.getInputStream().readNBytes(12), US_ASCII).substring(9);
+  }
+
+  @Test
+  void withNoRoomItsHeadAloneIsRefused() throws Exception {
+    others.insist(MemoryAccount.PROCESS.limitBytes());
+    // On a starved machine one may be too old by the time that it is read, and waits.
+    for (int sent = 0; ; sent++) {
+      try (Socket socket = server.open(HEAD)) {
+        assertEquals("429", status(socket));
+        return;
+      } catch (SocketTimeoutException _) {
+        assertTrue(sent < 2, "it is not refused");
+      }
+    }
+  }
+
+  @Test
+  void oneThatIsTooOldToRefuseWaitsForRoom() throws Exception {
+    delayNanos = 2 * Lane.MOST_WAIT_NANOS;
+    others.insist(MemoryAccount.PROCESS.limitBytes());
+    try (Socket socket = server.open(HEAD + "x".repeat(20_000))) {
+      begun.join();
+      others.close();
+      socket.getOutputStream().write(new byte[BYTES - 20_000]);
+
+      assertEquals("200", status(socket));
+    }
+  }
+
+  @Test
+  void oneThatDoesNotComeLosesItsRoom() throws Exception {
+    try (Socket _ = server.open(HEAD)) {
+      for (int look = 0; begun.join().memory().chargedBytes() > BYTES; look++) {
+        assertTrue(look < 600, "it keeps its room");
+        Thread.sleep(100);
+      }
+    }
+  }
+}
