@@ -29,6 +29,11 @@ public enum Syntax {
     return names.getFirst();
   }
 
+  /** Whether it is made for several graphs. JSON-LD may hold them too, but seldom does. */
+  public boolean namesGraphs() {
+    return this == N_QUADS || this == TRIG;
+  }
+
   /** The syntax with this short name or media type, in any case. */
   public static @Nullable Syntax named(String name) {
     String wanted = name.toLowerCase(Locale.ROOT);

@@ -28,6 +28,14 @@ class GraphStoreTest extends OnSmallCluster {
   }
 
   @Test
+  void aClientThatKnowsOneAddressCanPostADataset() {
+    client.send("POST", "/sparql", "application/n-quads", "<urn:s> <urn:p> <urn:o> <urn:g> .").ok();
+    client.send("POST", "/sparql", "application/trig", "<urn:h> { <urn:s> <urn:p> <urn:o> }").ok();
+    assertEquals(List.of("s,p,o,g", "s,p,o,h"), client.quads());
+    assertEquals(415, client.send("POST", "/sparql", TURTLE, FIRST).status());
+  }
+
+  @Test
   void aConditionalOrPartialWriteChangesNothing() {
     client.send("PUT", GRAPH, TURTLE, FIRST).ok();
     for (Client odd :

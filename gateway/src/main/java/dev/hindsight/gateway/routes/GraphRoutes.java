@@ -24,6 +24,7 @@ import dev.hindsight.gateway.write.GraphClaim;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.query.Query;
+import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -137,7 +138,9 @@ final class GraphRoutes {
    */
   static boolean claims(Exchange exchange) {
     Parameters given = exchange.parameters();
-    return (given.one("graph") != null || given.one("default") != null)
+    Syntax syntax = exchange.method().equals("POST") ? Syntax.named(exchange.mediaType()) : null;
+    boolean isDataset = syntax != null && syntax.namesGraphs();
+    return (isDataset || given.one("graph") != null || given.one("default") != null)
         && given.one("query") == null
         && given.one("update") == null
         && !exchange.mediaType().equals(Exchange.FORM)

@@ -187,7 +187,7 @@ public final class UploadedFiles {
   /** Whether the request says that its body is in a syntax that names graphs. */
   public static boolean statesQuads(Call call) {
     Syntax syntax = stated(call);
-    return syntax == Syntax.N_QUADS || syntax == Syntax.TRIG;
+    return syntax != null && syntax.namesGraphs();
   }
 
   /** Whether the body is known to name no graph. */
