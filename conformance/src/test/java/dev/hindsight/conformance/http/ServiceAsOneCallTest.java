@@ -347,4 +347,21 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     String query = "SELECT ?s { SERVICE <E> { SELECT ?s { ?s :p 1 } OFFSET 1 } }";
     assertEquals(2, rows(query).size());
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?s :id ?k ; :price ?v",
+        "[] :id ?k ; :price ?v",
+        "?k ^:id/:price ?v",
+        "?v ^:price ?s . ?s :id ?k",
+        "?v :none|^:price ?s . ?s :id ?k"
+      })
+  void spellingsOfOneValueBesideTheKeysStayApart(String body) {
+    hold(":a :id 1 ; :price 10 . :b :id 2 ; :price 10.0 . :c :id 3 ; :price 10, 10.0 .");
+    moveTo(GraphMemFactory.createDefaultGraphSameValue());
+    assertEquals(
+        List.of("1,10", "2,10.0", "3,10", "3,10.0"),
+        rows("SELECT ?k ?v { VALUES ?k { 1 2 3 } SERVICE <E> { " + body + " } }"));
+  }
 }

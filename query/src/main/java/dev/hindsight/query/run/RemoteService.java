@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +55,10 @@ final class RemoteService {
 
   /** An inner group, an assignment, or a label that may not be written twice. */
   private static final Pattern NOT_PLAIN = Pattern.compile("(?i) (\\{|BIND |_:)");
+
+  /** A variable that begins a triple whose predicate is no path, and so is never a literal. */
+  private static final Pattern SUBJECT =
+      Pattern.compile("(?:^\\{| \\.) [?$](\\S++) (?:<\\S++|a|[?$]\\S++) (?![*?+/|] )");
 
   private static final Pattern CHOOSES =
       Pattern.compile("(?i) (RAND|UUID|STRUUID|NOW \\(\\) AS|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) ");
@@ -138,7 +143,11 @@ final class RemoteService {
   }
 
   private boolean hasWord(Pattern words) {
-    return words.matcher(STRING.matcher(body).replaceAll("")).find();
+    return words(words).find();
+  }
+
+  private Matcher words(Pattern words) {
+    return words.matcher(STRING.matcher(body).replaceAll(""));
   }
 
   /** Passes on the solutions for some keys, with a column for each of the body's variables. */
@@ -197,21 +206,18 @@ final class RemoteService {
   }
 
   /**
-   * Spares the endpoint a scan: it finds the other variables by the keys, and its own terms by
-   * those. That repeats no solution where each binds every variable.
+   * Spares the endpoint a scan: it finds the body's subjects by the keys, and its own terms by
+   * those. It would join any other variable by value too.
    */
   private String lookUp(Keys keys) {
-    String others =
-        names.stream()
-            .filter(name -> !echoed.contains(name))
-            .map(name -> " ?" + name)
-            .collect(joining());
-    return others.isEmpty()
+    String subjects =
+        words(SUBJECT).results().map(found -> " ?" + found.group(1)).distinct().collect(joining());
+    return subjects.isEmpty()
             || hasWord(NOT_PLAIN)
             || chooses()
             || !echoed.containsAll(keys.variables)
         ? ""
-        : "{ SELECT DISTINCT" + others + " WHERE " + pattern(keys) + " } ";
+        : "{ SELECT DISTINCT" + subjects + " WHERE " + pattern(keys) + " } ";
   }
 
   /** They pass a solution that leaves the variable unbound. */
