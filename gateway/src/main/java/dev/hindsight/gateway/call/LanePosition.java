@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one call stands in the gateway's lanes, from its arrival to its end. */
 final class LanePosition implements Congestion {
+  private static final long BEHIND_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long BEHIND_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Admission admission;
@@ -100,7 +101,13 @@ final class LanePosition implements Congestion {
     }
     // However old it is, it leaves its place, since newer ones like it no longer come there.
     ticket.moveOn();
-    becomeHeavy();
+    try {
+      becomeHeavy();
+    } catch (Lane.Refusal refusal) {
+      // An operator could take it for a lack of memory, and go on in no lane.
+      exchange.interrupt(refusal);
+      throw refusal;
+    }
     return true;
   }
 
@@ -112,7 +119,12 @@ final class LanePosition implements Congestion {
     if (lack instanceof Recipient.Behind) {
       standAside(
           () -> {
+            long start = System.nanoTime();
             do {
+              // The client may be waiting for this answer before it reads the others.
+              if (System.nanoTime() - start > BEHIND_PATIENCE_NANOS) {
+                throw lack;
+              }
               Fiber.sleepNanos(BEHIND_LOOK_NANOS + nanos);
               exchange.check();
             } while (!exchange.recipient().hasRoom());

@@ -72,7 +72,7 @@ public final class HolderService implements Network.Handler {
           } catch (RowWriter.TooLong _) {
             return reply(Outcome.TOO_LONG).toBytes();
           } catch (HindsightException failure) {
-            if (failure.code() != ErrorCode.OVERLOADED) {
+            if (failure.code() != ErrorCode.OVERLOADED && !run.refused) {
               throw failure;
             }
             return reply(Outcome.REFUSED).toBytes();
@@ -97,6 +97,7 @@ public final class HolderService implements Network.Handler {
     private Lane.@Nullable Ticket ticket;
     private ShapeCosts.@Nullable Meter meter;
     private boolean finished;
+    private boolean refused;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
       arrivalNanos = System.nanoTime() - ageNanos;
@@ -186,7 +187,14 @@ public final class HolderService implements Network.Handler {
     public boolean worked(long remoteNanos) {
       boolean heavy = meter != null && meter.provesHeavy(remoteNanos);
       if (heavy) {
-        becomeHeavy();
+        try {
+          becomeHeavy();
+        } catch (Lane.Refusal refusal) {
+          // An operator could take it for a lack of memory, and go on in no lane.
+          refused = true;
+          deadline.cancel();
+          throw refusal;
+        }
       }
       return heavy;
     }

@@ -8,6 +8,9 @@ public final class Recipient {
   /** A download also keeps a cursor on replicas, which have only so many. */
   private static final int MOST_DOWNLOADS = 1024;
 
+  /** A client may need several at once, as to merge them. Large ones move to disk of themselves. */
+  private static final int LEAST_DOWNLOADS = 12;
+
   /** The client has yet to read what it asked for before. */
   public static final class Behind extends HindsightException {
     private Behind() {
@@ -47,9 +50,10 @@ public final class Recipient {
       throw new Behind();
     }
     endDownload();
+    long pool = ClientShares.DOWNLOADS.poolBytes();
     endDownload =
         ClientShares.DOWNLOADS.hold(
-            client, Math.max(bytes, ClientShares.DOWNLOADS.poolBytes() / MOST_DOWNLOADS));
+            client, Math.clamp(bytes, pool / MOST_DOWNLOADS, pool / LEAST_DOWNLOADS));
   }
 
   void endDownload() {

@@ -219,6 +219,25 @@ class CallTest {
     assertEquals("false", ask(call -> admit(call) == null || Fiber.isLong()));
   }
 
+  @Test
+  void aRefusalInTheMiddleOfARunStandsThoughAnOperatorSwallowsIt() throws Exception {
+    runSlowly(3);
+    fill(lane(Admission.Kind.HEAVY));
+
+    String answer =
+        ask(
+            call -> {
+              try {
+                admit(call).congestion().worked(TimeUnit.SECONDS.toNanos(1));
+              } catch (HindsightException _) {
+                return "went on";
+              }
+              return "was let in";
+            });
+
+    assertTrue(answer.contains("too many heavy queries"), answer);
+  }
+
   private void runSlowly(int times) throws Exception {
     for (int run = 0; run < times; run++) {
       ask(call -> heavyRunningAfter(400, call));
