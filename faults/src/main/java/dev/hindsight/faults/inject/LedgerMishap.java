@@ -6,6 +6,7 @@ import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,8 @@ final class LedgerMishap {
 
   private record Draw(
       Before before, Loss loss, Stopped stopped, Late late, boolean overrides, boolean twice) {}
+
+  private static final Duration ELECTED = Duration.ofSeconds(5);
 
   private final Operator operator;
   private final Cluster cluster;
@@ -116,6 +119,18 @@ final class LedgerMishap {
     if (!goneStores().isEmpty() && (draw.loss != Loss.NOTHING || draw.twice)) {
       rebuildIfAsked();
     }
+    if (draw.late == Late.MEMBER && !late.isEmpty()) {
+      dependOnTheLateMember();
+    }
+  }
+
+  /** A member that has kept another history's log does no harm until its vote is needed. */
+  private void dependOnTheLateMember() throws IOException, InterruptedException {
+    Nemesis.awaitReady(cluster);
+    List<String> leader = List.of(cluster.ledgerLeader());
+    ledger.kill(Fault.KILL, leader);
+    Thread.sleep(ELECTED);
+    cluster.start(leader);
   }
 
   private void stop() throws IOException, InterruptedException {
@@ -162,6 +177,7 @@ final class LedgerMishap {
           case STORE ->
               Choices.shuffled(status.shards(), random).stream()
                   .map(this::mostVoters)
+                  .filter(nodes -> !nodes.containsAll(status.withRole("gateway")))
                   .filter(
                       nodes -> status.stores().stream().anyMatch(s -> status.canSpare(s, nodes)));
         };
