@@ -101,7 +101,8 @@ public final class Backups implements AutoCloseable {
     try (var data = new GZIPInputStream(Files.newInputStream(backup.resolve("data.nq.gz")));
         var lines = new BufferedReader(new InputStreamReader(data, UTF_8))) {
       return Dump.answers(
-          lines.lines().map(line -> line.replace(workload.requests().prefix(), "")));
+          lines.lines().map(line -> line.replace(workload.requests().prefix(), "")),
+          workload.requests().homes());
     }
   }
 

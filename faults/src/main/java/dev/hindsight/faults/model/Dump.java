@@ -21,13 +21,16 @@ public final class Dump {
   private final Map<View, Digest> answers = new LinkedHashMap<>();
   private final Map<String, Map<String, List<String>>> subjects = new HashMap<>();
 
-  private Dump() {
+  private final Homes homes;
+
+  private Dump(Homes homes) {
+    this.homes = homes;
     Entries.everything().forEach(view -> answers.put(view, Digest.NONE));
   }
 
   /** The lines come with the run's prefix taken out. */
-  public static List<Backup.Answer> answers(Stream<String> lines) {
-    Dump dump = new Dump();
+  public static List<Backup.Answer> answers(Stream<String> lines, Homes homes) {
+    Dump dump = new Dump(homes);
     lines.map(QUAD::matcher).filter(Matcher::matches).forEach(dump::add);
     dump.subjects.forEach(dump::join);
     return dump.answers.entrySet().stream()
@@ -56,7 +59,9 @@ public final class Dump {
     if (!topics.isEmpty()) {
       String source = String.join("", parts.getOrDefault("cites", List.of()));
       int length = String.join("", parts.getOrDefault("note", List.of())).length();
-      boolean whole = topics.size() == Entries.topicCopies(number(entry));
+      boolean whole =
+          topics.size()
+              == Homes.ofTopic(number(entry)).stream().map(homes::store).distinct().count();
       row(
           new View(Shape.PARTS, number(topics.getFirst())),
           whole ? entry + "," + source + "," + length : entry);

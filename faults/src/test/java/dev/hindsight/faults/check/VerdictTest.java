@@ -319,7 +319,22 @@ class VerdictTest {
     receipts.add("1");
     Stream<String> lines =
         new Requests("", List.of("alpha", "beta", "gamma")).body(1, load).lines();
-    backups.add(new Backup(exchange, false, Dump.answers(lines.skip(4 - quads))));
+    backups.add(new Backup(exchange, false, Dump.answers(lines.skip(4 - quads), HOMES)));
+  }
+
+  @Test
+  void aBackupOfOneStoreHasEachTopicOnce() {
+    Homes one = new Homes(List.of("alpha"));
+    Change load = new Change.Load(new Range(5, 1));
+    Stream<String> lines = new Requests("", one.stores()).body(1, load).lines().distinct();
+    View parts = new View(Shape.PARTS, Entries.topic(5));
+
+    assertEquals(
+        List.of(Effects.of(load, List.of(), one).get(parts)),
+        Dump.answers(lines, one).stream()
+            .filter(answer -> answer.view().equals(parts))
+            .map(Backup.Answer::digest)
+            .toList());
   }
 
   @Test
