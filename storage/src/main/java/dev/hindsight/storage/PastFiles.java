@@ -40,7 +40,9 @@ final class PastFiles {
 
   private final Path folder;
   private final Map<Object, Part> parts = Collections.synchronizedMap(new WeakHashMap<>());
-  private final Set<Part> stored = ConcurrentHashMap.newKeySet();
+
+  /** With the bytes of each file. */
+  private final Map<Part, Long> stored = new ConcurrentHashMap<>();
 
   PastFiles(Path directory) {
     folder = directory.resolve(FOLDER);
@@ -61,7 +63,7 @@ final class PastFiles {
     Part part = partOf(segment);
     try {
       Files.move(segment.path, create(part), StandardCopyOption.ATOMIC_MOVE);
-      stored.add(part);
+      stored.put(part, segment.bytes);
     } catch (FileSystemException _) {
       // A full disk has no room for a new name.
       Files.delete(segment.path);
@@ -71,7 +73,7 @@ final class PastFiles {
   /** Writes a delta that is no longer appended to, unless it is here. */
   void write(Delta delta) throws IOException {
     Part part = partOf(delta);
-    if (stored.contains(part)) {
+    if (stored.containsKey(part)) {
       return;
     }
     try (StoredFile.Output output = new StoredFile.Output(create(part), DELTA_MARKER)) {
@@ -81,7 +83,7 @@ final class PastFiles {
       Files.deleteIfExists(folder.resolve(part.name));
       throw failure;
     }
-    stored.add(part);
+    stored.put(part, Files.size(folder.resolve(part.name)));
   }
 
   private Path create(Part part) throws IOException {
@@ -123,7 +125,11 @@ final class PastFiles {
 
   /** Those that have a file here. */
   Set<Part> stored() {
-    return Set.copyOf(stored);
+    return Set.copyOf(stored.keySet());
+  }
+
+  long bytes() {
+    return stored.values().stream().mapToLong(Long::longValue).sum();
   }
 
   void delete(Part part) throws IOException {

@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -38,6 +40,9 @@ final class PastVersions {
 
   /** A shard's long terms, while the deltas of all shards take more than their share. */
   private static final long MOST_TERM_BYTES = 16 << 20;
+
+  /** The disk keeps so much more free than the files take, for writes and for kept states. */
+  private static final int FREE_PER_BYTE = 4;
 
   private static final long TIDYING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -73,6 +78,7 @@ final class PastVersions {
   private final PastFiles files;
   private final Residence residence;
   private final LongSupplier nanos;
+  private final LongSupplier freeBytes;
 
   /** By first version. It changes under this object's lock, which is never held for the disk. */
   private final NavigableMap<Long, Retired> retired = new ConcurrentSkipListMap<>();
@@ -86,7 +92,12 @@ final class PastVersions {
   private boolean tidyingScheduled;
   private boolean closed;
 
-  PastVersions(Path directory, Residence residence, LongSupplier nanos) {
+  PastVersions(Path directory, Residence residence) {
+    this(directory, residence, System::nanoTime, directory.toFile()::getUsableSpace);
+  }
+
+  PastVersions(Path directory, Residence residence, LongSupplier nanos, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     files = new PastFiles(directory);
     this.residence = residence;
     this.nanos = nanos;
@@ -197,8 +208,12 @@ final class PastVersions {
 
   /** Takes over the file of a segment that was merged away, and that the caller still holds. */
   void adopt(Segment segment) throws IOException {
-    files.adopt(segment);
-    tidyLater();
+    if (residence == Residence.RESIDENT) {
+      Files.delete(segment.path);
+    } else {
+      files.adopt(segment);
+      tidyLater();
+    }
   }
 
   /**
@@ -219,6 +234,9 @@ final class PastVersions {
         }
       }
       sweep();
+      if (files.bytes() > 0) {
+        shrinkTo(freeBytes.getAsLong() / FREE_PER_BYTE);
+      }
     }
   }
 
@@ -282,13 +300,27 @@ final class PastVersions {
   /** Gives a full disk the room that old versions take. It blocks. */
   void giveWay() {
     synchronized (tidying) {
+      shrinkTo(0);
+    }
+  }
+
+  /** Ends versions that have files, first those that were wanted longest ago. */
+  private void shrinkTo(long bytes) {
+    while (files.bytes() > bytes) {
       Set<PastFiles.Part> stored = files.stored();
-      retired.values().stream()
-          .filter(
-              each ->
-                  stored.contains(each.delta) || each.sealed.stream().anyMatch(stored::contains))
-          .forEach(this::end);
+      long now = nanos.getAsLong();
+      Optional<Retired> stalest =
+          retired.values().stream()
+              .filter(
+                  each ->
+                      stored.contains(each.delta)
+                          || each.sealed.stream().anyMatch(stored::contains))
+              .min(Comparator.comparingLong(each -> each.wantedNanos - now));
+      stalest.ifPresent(this::end);
       sweep();
+      if (stalest.isEmpty()) {
+        return;
+      }
     }
   }
 

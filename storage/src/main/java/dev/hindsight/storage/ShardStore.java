@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,8 @@ public final class ShardStore implements AutoCloseable {
       long version,
       List<Segment> segments,
       Residence residence,
-      LongSupplier nanos) {
-    timeline =
-        new ReadableVersions(version, segments, new PastVersions(directory, residence, nanos));
+      PastVersions past) {
+    timeline = new ReadableVersions(version, segments, past);
     loads = new PreparedLoads(directory, timeline, residence);
     durable = new DurableState(directory, timeline, segments, residence);
     maintenance = new Maintenance(timeline, durable, residence);
@@ -51,7 +49,7 @@ public final class ShardStore implements AutoCloseable {
    * version 0. Damage fails as {@code CORRUPT}, a format that is too new as {@code UNSUPPORTED}.
    */
   public static ShardStore open(Path directory) {
-    return open(directory, Residence.BUDGETED, System::nanoTime);
+    return open(directory, Residence.BUDGETED);
   }
 
   /**
@@ -59,7 +57,7 @@ public final class ShardStore implements AutoCloseable {
    * segment is large, merges leave that alone: see {@link #unmergedBytes}.
    */
   public static ShardStore openResident(Path directory) {
-    return open(directory, Residence.RESIDENT, System::nanoTime);
+    return open(directory, Residence.RESIDENT);
   }
 
   /** Keeps this process's other stores within their budget, so that a resident one has room. */
@@ -67,7 +65,11 @@ public final class ShardStore implements AutoCloseable {
     SegmentMemory.leaveSpareMemory();
   }
 
-  static ShardStore open(Path directory, Residence residence, LongSupplier nanos) {
+  private static ShardStore open(Path directory, Residence residence) {
+    return open(directory, residence, new PastVersions(directory, residence));
+  }
+
+  static ShardStore open(Path directory, Residence residence, PastVersions past) {
     List<Segment> segments = new ArrayList<>();
     try {
       Files.createDirectories(directory);
@@ -85,7 +87,7 @@ public final class ShardStore implements AutoCloseable {
       Folders.sync(directory);
       removeLeftovers(directory, segments);
       Folders.delete(directory.resolve(PastFiles.FOLDER));
-      return new ShardStore(directory, manifest.version(), segments, residence, nanos);
+      return new ShardStore(directory, manifest.version(), segments, residence, past);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } finally {

@@ -34,11 +34,18 @@ class GracePeriodTest {
   @TempDir Path scratch;
 
   private final AtomicLong nanos = new AtomicLong();
+  private final AtomicLong free = new AtomicLong(Long.MAX_VALUE);
   private ShardStore store;
 
   @BeforeEach
   void open() {
-    store = ShardStore.open(scratch.resolve("shard"), Residence.BUDGETED, nanos::get);
+    open(scratch.resolve("shard"), Residence.BUDGETED);
+  }
+
+  private void open(Path folder, Residence residence) {
+    store =
+        ShardStore.open(
+            folder, residence, new PastVersions(folder, residence, nanos::get, free::get));
   }
 
   @AfterEach
@@ -170,6 +177,24 @@ class GracePeriodTest {
   }
 
   @Test
+  void aDiskThatRunsShortEndsFirstTheVersionsThatNobodyAsksFor() throws IOException {
+    load(1, MANY);
+    nanos.incrementAndGet();
+    store.keep(3);
+
+    free.set(pastBytes());
+    pass(1);
+
+    assertTrue(pastBytes() <= free.get() / 4);
+    assertGone(4);
+    assertHolds(3);
+  }
+
+  private long pastBytes() throws IOException {
+    return pastFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  @Test
   void aVersionWhoseFilesAreDamagedIsGoneAndTheShardServesOn() throws IOException {
     load(1, MANY);
     for (Path file : pastFiles()) {
@@ -184,7 +209,7 @@ class GracePeriodTest {
   @Test
   void aResidentStoreNeverReadsAVersionFromDisk() {
     store.close();
-    store = ShardStore.open(scratch.resolve("copy"), Residence.RESIDENT, nanos::get);
+    open(scratch.resolve("copy"), Residence.RESIDENT);
     load(1, MANY);
     assertGone(1);
     try (ShardView view = store.viewAtHand(MANY - 1)) {

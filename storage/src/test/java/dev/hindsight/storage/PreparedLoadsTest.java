@@ -31,7 +31,7 @@ class PreparedLoadsTest {
   @TempDir Path scratch;
 
   private PastVersions past() {
-    return new PastVersions(scratch, Residence.BUDGETED, System::nanoTime);
+    return new PastVersions(scratch, Residence.BUDGETED);
   }
 
   @Test

@@ -62,8 +62,10 @@ class ShardStoreTest {
 
   @Test
   void anOldVersionIsRightUntilARestartAndAnOpenViewLasts() {
-    try (ShardStore store =
-        ShardStore.open(scratch.resolve("shard"), Residence.BUDGETED, () -> 0)) {
+    Path folder = scratch.resolve("shard");
+    PastVersions timeless =
+        new PastVersions(folder, Residence.BUDGETED, () -> 0, () -> Long.MAX_VALUE);
+    try (ShardStore store = ShardStore.open(folder, Residence.BUDGETED, timeless)) {
       store.apply(1, slide(1));
       store.flush();
       try (ShardView held = store.view(1)) {
