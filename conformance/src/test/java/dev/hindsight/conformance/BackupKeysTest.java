@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A write that is in a backup is not applied again after a restore. */
 class BackupKeysTest {
@@ -43,6 +45,40 @@ class BackupKeysTest {
       write(fresh, 7, "a", "b");
       assertEquals(40, quads(fresh));
       assertTrue(succeeds("stores", url).contains("urn:doc:"));
+    }
+  }
+
+  @Test
+  void oneStoreIsRestoredWithItsOwnKeysAlone(@TempDir Path folder) throws IOException {
+    try (TestCluster old = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {
+      write(old, 1, "a");
+      write(old, 2, "b");
+      write(old, 3, "c");
+      succeeds("backup", "--url=" + old.gateway(), folder.resolve("all"));
+      succeeds("backup", "--url=" + old.gateway(), "--store=b", folder.resolve("b"));
+    }
+    try (TestCluster fresh = TestCluster.up("--stores=a,b,c", "--nodes=1", "--replicas=1")) {
+      succeeds("restore", "--url=" + fresh.gateway(), "--store=a", folder.resolve("all"));
+      succeeds("restore", "--url=" + fresh.gateway(), "--store=b", folder.resolve("b"));
+      write(fresh, 1, "a");
+      write(fresh, 2, "b");
+      assertEquals(2, quads(fresh));
+      write(fresh, 3, "c");
+      assertEquals(3, quads(fresh));
+    }
+  }
+
+  @Test
+  void aRestoreThatWasCutOffAfterItsDataIsFinishedByAnother() throws IOException {
+    Path backup = Path.of("src/test/old-backups/format-3");
+    try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
+      String url = "--url=" + fresh.gateway();
+      new Endpoint(fresh.gateway())
+          .load("format=nq&keep-labels=true", Files.readAllBytes(backup.resolve("data.nq.gz")));
+      succeeds("restore", url, backup);
+      write(fresh, 7, "a", "b");
+      assertEquals(40, quads(fresh));
+      Shell.failsWith("not empty", "restore", url, backup);
     }
   }
 }

@@ -39,6 +39,9 @@ public sealed interface Command {
       String idempotencyKey,
       List<Term> homeless)
       implements Command {
+    /** Parts a key from another, under which an earlier try may have been recorded. */
+    public static final String ALIAS = "|";
+
     public Commit(
         CommitRecord record,
         long epoch,
@@ -119,7 +122,16 @@ public sealed interface Command {
    */
   record Resume(long era, List<String> waived) implements Command {}
 
-  /** Ends the waiver of a store that has confirmed the ledger. The leader sends it. */
+  /**
+   * Holds the staged writes that a waived store may have committed, before their shards go on.
+   * Members send it.
+   *
+   * @param readmitted the mask of the waived stores that have confirmed the ledger, whose waivers
+   *     end
+   */
+  record Proceed(long readmitted, List<Hold> holds) implements Command {}
+
+  /** The end of a waiver, as format 4 logged it. */
   record Readmit(int store) implements Command {}
 
   /**
@@ -167,14 +179,26 @@ public sealed interface Command {
    */
   record RestorePart(long nonce, int index, boolean last, byte[] bytes) implements Command {}
 
-  /** An idempotency key as in {@link Commit}, and the version that its write got. */
-  record UsedKey(String key, long version) {
+  /**
+   * An idempotency key as in {@link Commit}, and the version that its write got.
+   *
+   * @param stores the mask of those that the write is known to have changed
+   */
+  record UsedKey(String key, long version, long stores) {
+    public UsedKey(String key, long version) {
+      this(key, version, 0);
+    }
 
     public void encode(Encoder out) {
-      out.string(key).number(version);
+      out.string(key).number(version).fixed(stores);
     }
 
     public static UsedKey decode(Decoder in) {
+      return new UsedKey(in.string(), in.number(), in.fixed());
+    }
+
+    /** As formats before 5 have it. */
+    public static UsedKey decodeBare(Decoder in) {
       return new UsedKey(in.string(), in.number());
     }
   }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public record Dossier(
   public static final Dossier EMPTY =
       new Dossier(Mark.NONE, Layout.EMPTY, Map.of(), List.of(), new byte[0], List.of(), null, null);
 
-  /** Settings with such keys outlive a rebuild, which ends all others. */
+  /** Settings with such keys outlive a rebuild, which ends all others but holds and waivers. */
   public static final String LASTING_PREFIX = "revoked-root/";
 
   /**
@@ -96,6 +97,17 @@ public record Dossier(
   public record Proofs(long version, List<ShardCommits.Link> links, Map<WriteId, byte[]> carried) {
     public static final Proofs NONE = new Proofs(0, List.of(), Map.of());
 
+    /** With those of earlier proofs that lie before a version. */
+    public Proofs and(Proofs earlier, long before) {
+      List<ShardCommits.Link> kept =
+          earlier.links.stream().filter(link -> link.version() < before).toList();
+      Map<WriteId, byte[]> all = new HashMap<>(earlier.carried);
+      all.keySet().retainAll(kept.stream().map(ShardCommits.Link::id).collect(Collectors.toSet()));
+      all.putAll(carried);
+      return new Proofs(
+          version, Stream.concat(kept.stream(), links.stream()).distinct().toList(), all);
+    }
+
     public Encoder encode(Encoder out) {
       return out.number(version)
           .list(
@@ -134,14 +146,26 @@ public record Dossier(
         mark,
         catalog.layout(),
         dropsIn(catalog),
-        catalog.settings().entrySet().stream()
-            .filter(setting -> setting.getKey().startsWith(LASTING_PREFIX))
-            .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
-            .toList(),
+        lastingIn(catalog),
         moreHomes == null ? encode(catalog.homes(), catalog.layout()) : new byte[0],
         requireNonNullElse(moreHomes, List.of()),
         proofs,
         null);
+  }
+
+  static List<Change.Setting> lastingIn(Catalog catalog) {
+    return catalog.settings().entrySet().stream()
+        .filter(
+            setting ->
+                Stream.of(LASTING_PREFIX, Hold.PREFIX, Waivers.KEY)
+                    .anyMatch(setting.getKey()::startsWith))
+        .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+        .toList();
+  }
+
+  /** Whether a store has been waived, whose last commits the ledger may then not know. */
+  public boolean hasWaivers() {
+    return lasting.stream().anyMatch(setting -> setting.key().startsWith(Waivers.KEY));
   }
 
   public static Map<Integer, Long> dropsIn(Catalog catalog) {

@@ -2,16 +2,19 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.stream.IntStream;
 
 /**
  * Idempotency keys as the ledger remembers them, oldest first: for each, two halves of a hash, the
- * version of its write and a fingerprint of the request, in eight bytes each.
+ * version of its write, a fingerprint of the request and the mask of the write's stores, in eight
+ * bytes each. A <i>bare</i> key lacks the mask, as in backups and in formats before 5.
  *
  * @param through it has the keys up to here
  * @param all false if it only adds to those that were asked after
  */
 public record KeyTable(Mark through, boolean all, byte[] keys) {
-  public static final int KEY_BYTES = 4 * Long.BYTES;
+  public static final int BARE_KEY_BYTES = 4 * Long.BYTES;
+  public static final int KEY_BYTES = BARE_KEY_BYTES + Long.BYTES;
   public static final KeyTable NONE = new KeyTable(Mark.NONE, true, new byte[0]);
 
   public Encoder encode(Encoder out) {
@@ -30,6 +33,29 @@ public record KeyTable(Mark through, boolean all, byte[] keys) {
         out.raw(keys, at, KEY_BYTES);
       }
     }
+    return out.toBytes();
+  }
+
+  public static byte[] ofBare(byte[] bare, long stores) {
+    Encoder out = new Encoder();
+    for (int at = 0; at < bare.length; at += BARE_KEY_BYTES) {
+      out.raw(bare, at, BARE_KEY_BYTES);
+      out.fixed(stores);
+    }
+    return out.toBytes();
+  }
+
+  /** The masks of some keys' stores, in order. */
+  public static long[] storesOf(byte[] keys) {
+    return IntStream.range(0, keys.length / KEY_BYTES)
+        .mapToLong(key -> new Decoder(keys, key * KEY_BYTES + BARE_KEY_BYTES, Long.BYTES).fixed())
+        .toArray();
+  }
+
+  /** The keys at some places, bare. Each has so many bytes now. */
+  public static byte[] select(byte[] keys, int keyBytes, IntStream places) {
+    Encoder out = new Encoder();
+    places.forEach(key -> out.raw(keys, key * keyBytes, BARE_KEY_BYTES));
     return out.toBytes();
   }
 }

@@ -10,7 +10,7 @@ import dev.hindsight.catalog.Store;
  * it.
  */
 public final class Waivers {
-  private static final String KEY = "waived/v1/";
+  static final String KEY = "waived/v1/";
 
   private Waivers() {}
 
@@ -23,6 +23,15 @@ public final class Waivers {
       }
     }
     return stores;
+  }
+
+  /** The version at which the ledger last went on without its waived stores, or 0. */
+  public static long since(Catalog catalog) {
+    long waived = in(catalog);
+    return waived == 0
+        ? 0
+        : catalog.lastCommit(
+            catalog.layout().shardsOf(Long.numberOfTrailingZeros(waived)).getFirst().id());
   }
 
   public static Change.Setting setting(Catalog catalog, int store, boolean waived) {
@@ -40,7 +49,7 @@ public final class Waivers {
   }
 
   /** The default store cannot be dropped. */
-  static String advice(Store store) {
+  private static String advice(Store store) {
     return store.id() == 0
         ? "start its replicas, on empty folders if their data is gone"
         : "start its replicas, or run 'cluster drop-store %s' if it is gone"

@@ -5,7 +5,9 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final long FULL_BYTES = 16 << 20;
   private static final int MAX_LINKS = 16_384;
+  private static final int REMEMBERED_LINKS = 1_024;
   private static final int MAX_WANTED = 1_024;
 
   private final ShardDisk disk;
@@ -30,6 +33,7 @@ final class Backlog {
   private final Map<WriteId, Long> arrivals = new LinkedHashMap<>();
 
   private final TreeMap<Long, Link> linksByPrevious = new TreeMap<>();
+  private final Deque<Link> lastApplied = new ArrayDeque<>();
   private long bytes;
   private long applied;
   private long newest;
@@ -131,7 +135,27 @@ final class Backlog {
     return found;
   }
 
+  /**
+   * False if a write is known not to have this version. A ledger that was put back gives versions
+   * out again, so having passed one does not show that.
+   */
+  boolean mayHaveApplied(long version, @Nullable WriteId id) {
+    if (id == null) {
+      return true;
+    }
+    for (Link link : lastApplied.reversed()) {
+      if (link.previous() < version) {
+        return link.version() == version && link.id().equals(id);
+      }
+    }
+    return true;
+  }
+
   void applied(Link link) {
+    lastApplied.add(link);
+    if (lastApplied.size() > REMEMBERED_LINKS) {
+      lastApplied.remove();
+    }
     applied = link.version();
     linksByPrevious.remove(link.previous());
     forget(link.id());
@@ -139,6 +163,7 @@ final class Backlog {
 
   /** Moves to the version of a copy that has replaced the stored data. */
   void jump(long version) {
+    lastApplied.clear();
     applied = version;
     heardOf(version);
     Map<Long, Link> passed = linksByPrevious.headMap(version);

@@ -121,6 +121,11 @@ final class DossierFiles {
   synchronized void note(Dossier answer) throws IOException {
     Folders.create(folder);
     Dossier.Proofs proofs = answer.proofs();
+    if (proofs != null && answer.hasWaivers()) {
+      // A rebuild, which skips the layout's epoch to its version, could not use those of that
+      // store.
+      proofs = proofs.and(proofs(), answer.layout().epoch());
+    }
     if (proofs != null && !(provesNothing && proofs.links().isEmpty())) {
       PROOFS.write(folder.resolve("proofs"), proofs::encode);
       provenAt = proofs.version();

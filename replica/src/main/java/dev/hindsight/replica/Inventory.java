@@ -11,8 +11,10 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
+import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -40,6 +42,7 @@ import java.util.stream.Stream;
  * What one shard's folder holds, for rebuilding a ledger that has lost commits.
  *
  * @param strays the siblings in its log that no replica of their own shards has applied
+ * @param shared its staged writes that have several stores
  * @param graphs with what follows, empty unless the contents were asked for
  * @param stagedGraphs those of the staged writes that were asked about
  * @param stagedKeys their idempotency keys
@@ -47,6 +50,7 @@ import java.util.stream.Stream;
 record Inventory(
     ReplicaReport report,
     List<Stray> strays,
+    List<Hold> shared,
     FoundGraphs graphs,
     FoundGraphs stagedGraphs,
     Map<Term, Spread> predicates,
@@ -75,7 +79,7 @@ record Inventory(
   }
 
   /** Reads the whole log and, if asked, all data. It blocks. */
-  static Inventory take(int shard, LocalShard disk, ReplicaRequest.Survey survey)
+  static Inventory take(int shard, SurveyedShard disk, ReplicaRequest.Survey survey)
       throws IOException {
     stageStrays(shard, disk, survey);
     List<Stray> strays = new ArrayList<>();
@@ -111,6 +115,10 @@ record Inventory(
         new Inventory(
             new ReplicaReport(shard, applied, recent, staged.keySet(), List.copyOf(keys)),
             strays,
+            staged.entrySet().stream()
+                .filter(write -> write.getValue().stores() != 0)
+                .map(write -> holdOf(shard, write.getKey(), write.getValue()))
+                .toList(),
             new FoundGraphs(),
             new FoundGraphs(),
             new HashMap<>(),
@@ -130,15 +138,12 @@ record Inventory(
     return inventory;
   }
 
-  /**
-   * Its report, with commits that are known from elsewhere, and the keys of those that it has
-   * staged.
-   */
+  /** Its report, with the keys of these commits if it has staged them. */
   ReplicaReport report(Collection<Link> committed) {
     return new ReplicaReport(
         report.shard(),
         report.applied(),
-        List.copyOf(committed),
+        report.recent(),
         report.staged(),
         Stream.concat(
                 report.keys().stream(),
@@ -151,7 +156,19 @@ record Inventory(
             .toList());
   }
 
-  private static void stageStrays(int shard, LocalShard disk, ReplicaRequest.Survey survey) {
+  private static Hold holdOf(int shard, WriteId id, WritePart batch) {
+    ShardChange change = ShardChange.decode(new Decoder(batch.change()));
+    boolean listed = !batch.hasFiles() && change.clearedGraphs().isEmpty();
+    return Hold.of(
+        shard,
+        id,
+        batch.stores(),
+        listed
+            ? Stream.concat(change.deletes().stream(), change.inserts().stream()).toList()
+            : List.of());
+  }
+
+  private static void stageStrays(int shard, SurveyedShard disk, ReplicaRequest.Survey survey) {
     List<CompletableFuture<Void>> held =
         survey.strays().stream()
             .filter(stray -> stray.shard() == shard)
@@ -213,7 +230,9 @@ record Inventory(
         .list(report.recent(), ReplicaRequest::encodeLink);
     out.list(report.staged(), (_, id) -> id.encode(out))
         .list(report.keys(), (_, key) -> key.encode(out));
-    graphs.encode(out.list(strays, (_, stray) -> stray.encode(out)));
+    graphs.encode(
+        out.list(strays, (_, stray) -> stray.encode(out))
+            .list(shared, (_, hold) -> hold.encode(out)));
     stagedGraphs.encode(out);
     out.list(stagedKeys.entrySet(), (_, key) -> key.getKey().encode(out.string(key.getValue())));
     out.number(predicates.size());
@@ -237,6 +256,7 @@ record Inventory(
         new Inventory(
             report,
             in.list(Stray::decode),
+            in.list(Hold::decode),
             FoundGraphs.decode(in),
             FoundGraphs.decode(in),
             new HashMap<>(),

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 final class KeyFiles {
   private static final Logger LOG = LoggerFactory.getLogger(KeyFiles.class);
-  private static final SealedFile KIND = new SealedFile("hindsight-keys", 1);
+  private static final SealedFile KIND = new SealedFile("hindsight-keys", 2);
+  private static final SealedFile BARE = new SealedFile(KIND.marker(), 1);
   private static final int MOST_FILES = 128;
   private static final long MOST_ADDED_BYTES = 4 << 20;
 
@@ -81,7 +82,7 @@ final class KeyFiles {
     try {
       List<KeyTable> newestFirst = new ArrayList<>();
       for (long number : numbers().reversed()) {
-        newestFirst.add(KeyTable.decode(KIND.read(folder.resolve(Long.toString(number)))));
+        newestFirst.add(read(folder.resolve(Long.toString(number))));
         if (newestFirst.getLast().all()) {
           Encoder keys = new Encoder();
           newestFirst.reversed().forEach(part -> keys.raw(part.keys(), 0, part.keys().length));
@@ -92,5 +93,14 @@ final class KeyFiles {
       LOG.warn("the ledger will give its keys again: {}", damaged.getMessage());
     }
     return KeyTable.NONE;
+  }
+
+  private static KeyTable read(Path file) throws IOException {
+    try {
+      return KeyTable.decode(KIND.read(file));
+    } catch (IOException otherFormat) {
+      KeyTable bare = KeyTable.decode(BARE.read(file));
+      return new KeyTable(bare.through(), bare.all(), KeyTable.ofBare(bare.keys(), 0));
+    }
   }
 }

@@ -18,11 +18,15 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.LedgerAdmin.ReplicaReport;
+import dev.hindsight.ledger.client.Restoration;
+import dev.hindsight.ledger.client.StoppedLedger;
+import dev.hindsight.ledger.member.Witnesses;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -72,6 +76,13 @@ public final class LedgerRebuild {
           .toBytes();
     }
 
+    Witnesses.Logs logs() {
+      return new Witnesses.Logs(
+          shards.stream().map(shard -> shard.report().shard()).collect(Collectors.toSet()),
+          shards.stream().flatMap(shard -> shard.shared().stream()).toList(),
+          shards.stream().flatMap(shard -> shard.report().recent().stream()).toList());
+    }
+
     static Answer decode(byte[] reply) {
       Decoder in = new Decoder(reply);
       return new Answer(
@@ -118,11 +129,19 @@ public final class LedgerRebuild {
       Layout configured,
       Absent absent,
       List<Change.Setting> settings) {
-    return new LedgerRebuild(network, absent, configured)
-        .run(new LedgerAdmin(network, members), settings);
+    return run(network, new LedgerAdmin(network, members), configured, absent, settings);
   }
 
-  private long run(LedgerAdmin admin, List<Change.Setting> settings) {
+  static long run(
+      Network network,
+      StoppedLedger ledger,
+      Layout configured,
+      Absent absent,
+      List<Change.Setting> settings) {
+    return new LedgerRebuild(network, absent, configured).run(ledger, settings);
+  }
+
+  private long run(StoppedLedger admin, List<Change.Setting> settings) {
     Map<String, Answer> answers;
     Dossier dossier;
     Layout asked;
@@ -136,7 +155,7 @@ public final class LedgerRebuild {
                   answers.values().stream().map(Answer::layout))
               .reduce(layout, (best, other) -> other.epoch() > best.epoch() ? other : best);
     } while (layout != asked);
-    admin.requireStopped(reports(answers).toList());
+    long survived = admin.stoppedAt(reports(answers).toList());
     Dossier.Proofs proofs =
         requireNonNullElse(newest(answers, Answer::provenAt).proofs(), Dossier.Proofs.NONE);
     KeyTable keys = requireNonNullElse(newest(answers, Answer::keyedAt).keys(), KeyTable.NONE);
@@ -176,15 +195,33 @@ public final class LedgerRebuild {
                     new ReplicaRequest.Survey(
                         true, true, committed, Map.of(), List.of(), keys.through().version())))
             .toList();
+    // A node of another store may have a copy of a waived shard, which says nothing of where it
+    // ends.
+    List<ReplicaReport> reports =
+        shards.stream()
+            .filter(shard -> !isWaived(shard.report().shard()))
+            .map(shard -> shard.report(links))
+            .toList();
     admin.rebuild(
-        layout,
-        shards.stream().map(shard -> shard.report(links)).toList(),
-        contents(layout, shards, dossier.homes()),
-        settings.isEmpty()
-            ? settings
-            : Stream.concat(dossier.lasting().stream(), settings.stream()).toList(),
-        new Command.Renewal(mark, dossier.drops(), List.copyOf(absent.stores()), keys.keys()));
+        new Restoration(
+                layout,
+                reports,
+                links,
+                Hold.among(dossier.lasting()),
+                absent.equals(Absent.NONE) ? Long.MAX_VALUE : survived)
+            .command(
+                contents(layout, shards, dossier.homes()),
+                settings.isEmpty()
+                    ? settings
+                    : Stream.concat(dossier.lasting().stream(), settings.stream()).toList(),
+                new Command.Renewal(
+                    mark, dossier.drops(), List.copyOf(absent.stores()), keys.keys())),
+        reports);
     return (long) staged.size() - committed.size();
+  }
+
+  private boolean isWaived(int shard) {
+    return shard < layout.shards().size() && absent.covers(layout, layout.shard(shard));
   }
 
   private Dossier newest(Map<String, Answer> answers, ToLongFunction<Answer> version) {

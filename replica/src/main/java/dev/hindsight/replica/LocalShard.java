@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.storage.ShardChange;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's folder: {@link DataFolders data}, the {@link StagingLog} and the {@link SegmentShelf}.
  */
-final class LocalShard implements ShardDisk, AutoCloseable {
+final class LocalShard implements SurveyedShard, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   /** A larger batch would hold up the event loop that brought its hint. */
@@ -61,6 +62,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   private Map<WriteId, WritePart> staged = new HashMap<>();
   private volatile long lastLoadVersion;
+  private volatile long lastKeyedVersion;
   private volatile boolean awaitsLoad;
   private int rounds;
 
@@ -85,6 +87,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   private void replay(LogEntry entry) {
+    if (entry instanceof LogEntry.Applied(Commit commit)) {
+      noteKey(commit);
+    }
     entry.updateStaged(staged);
     if (entry instanceof LogEntry.Applied(Commit commit)
         && commit.link().previous() == applied()
@@ -113,7 +118,8 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return failure;
   }
 
-  ShardView view(long version) {
+  @Override
+  public ShardView view(long version) {
     return data.view(version);
   }
 
@@ -216,7 +222,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
         });
   }
 
+  private void noteKey(Commit commit) {
+    if (!commit.batch().idempotencyKey().isEmpty()) {
+      lastKeyedVersion = commit.link().version();
+    }
+  }
+
   private void storeAndLog(Commit commit, Decoded decoded) {
+    noteKey(commit);
     try {
       store(commit, decoded);
       logDecision(commit.link().id(), new LogEntry.Applied(commit));
@@ -322,13 +335,13 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     return Blocking.call(threads, () -> readings.read(request));
   }
 
-  /** Passes on every entry of the log. It blocks. */
-  void readLog(Consumer<LogEntry> reader) {
+  @Override
+  public void readLog(Consumer<LogEntry> reader) {
     Fiber.await(log.readAll(reader));
   }
 
-  /** Shows what a staged batch inserts, unless its files are not all here. It blocks. */
-  void preview(WritePart batch, Consumer<ShardView> reader) throws IOException {
+  @Override
+  public void preview(WritePart batch, Consumer<ShardView> reader) throws IOException {
     if (!hasFiles(batch)) {
       return;
     }
@@ -380,11 +393,17 @@ final class LocalShard implements ShardDisk, AutoCloseable {
             .thenAccept(
                 outcome -> {
                   if (outcome instanceof Outcome.Done) {
-                    log.delete(span);
+                    (span.oldestVersion() > lastKeyedVersion ? DONE : noteKeys(ledger))
+                        .thenRun(() -> log.delete(span));
                   }
                 });
       }
     }
+  }
+
+  /** Has the dossiers take the ledger's idempotency keys, which come with their proofs. */
+  private static CompletableFuture<?> noteKeys(LedgerClient ledger) {
+    return ledger.amend(Dossier.PROVE);
   }
 
   /** Flushes only if it must, so that a full disk can shed the files of failed loads. */

@@ -30,10 +30,10 @@ sealed interface LogEntry {
     Encoder out = new Encoder(256);
     switch (this) {
       case Staged(WriteId id, WritePart batch) -> {
-        id.encode(out.number(5));
+        id.encode(out.number(7));
         batch.encode(out);
       }
-      case Applied(Commit commit) -> commit.encode(out.number(6));
+      case Applied(Commit commit) -> commit.encode(out.number(8));
       case Dropped(WriteId id) -> id.encode(out.number(2));
     }
     return out.toBytes();
@@ -47,8 +47,11 @@ sealed interface LogEntry {
       case 2 -> new Dropped(WriteId.decode(in));
       case 3 -> new Staged(WriteId.decode(in), WritePart.decodeAlone(in));
       case 4 -> new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeAlone(in)));
-      case 5 -> new Staged(WriteId.decode(in), WritePart.decode(in));
-      case 6 -> new Applied(Commit.decode(in));
+      case 5 -> new Staged(WriteId.decode(in), WritePart.decodeUnshared(in));
+      case 6 ->
+          new Applied(new Commit(ReplicaRequest.decodeLink(in), WritePart.decodeUnshared(in)));
+      case 7 -> new Staged(WriteId.decode(in), WritePart.decode(in));
+      case 8 -> new Applied(Commit.decode(in));
       default -> throw Decoder.malformed("unknown kind of log record");
     };
   }

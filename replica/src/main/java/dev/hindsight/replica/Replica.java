@@ -242,11 +242,14 @@ final class Replica {
   }
 
   /** Gives the incarnation, once this commit is applied and that is durable. */
-  CompletableFuture<Long> confirm(long commit, boolean patient) {
+  CompletableFuture<Long> confirm(ReplicaRequest.Confirm request) {
+    long commit = request.version();
     return after(
         commit,
         () -> {
-          if (state != State.SERVING || commit < floor) {
+          if (state != State.SERVING
+              || commit < floor
+              || !backlog.mayHaveApplied(commit, request.id())) {
             throw notReady();
           }
           if (commit <= durable.get()) {
@@ -255,7 +258,7 @@ final class Replica {
           long applied = backlog.applied();
           CompletableFuture<Void> synced = disk.nextSync();
           synced.thenRun(() -> durable.accumulateAndGet(applied, Math::max));
-          syncs.forCommit(patient);
+          syncs.forCommit(request.patient());
           return synced;
         });
   }

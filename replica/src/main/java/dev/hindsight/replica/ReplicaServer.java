@@ -27,6 +27,7 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
 
   private static final long TESTIMONY_MILLIS = 1_500;
   private static final long NOTING_MILLIS = 2_500;
+  private static final long SEARCH_MILLIS = 60_000;
   private static final byte[] NOTHING = {};
   private static final CompletableFuture<byte[]> NO_REPLY =
       CompletableFuture.completedFuture(NOTHING);
@@ -68,6 +69,17 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
                 new ReplicaRequest.Testify(leastFact).encode(0),
                 leastFact == 0 ? TESTIMONY_MILLIS : NOTING_MILLIS)
             .thenApply(reply -> Testimony.decode(new Decoder(reply)));
+      }
+
+      @Override
+      public CompletableFuture<Logs> search(String node, List<WriteId> writes) {
+        return network
+            .call(
+                node,
+                Service.REPLICA,
+                new ReplicaRequest.Survey(false, false, writes).encode(0),
+                SEARCH_MILLIS)
+            .thenApply(reply -> LedgerRebuild.Answer.decode(reply).logs());
       }
 
       @Override
@@ -202,8 +214,8 @@ public final class ReplicaServer implements ShardViews, AutoCloseable {
       case ReplicaRequest.Stage stage -> {
         return replica.stage(stage).thenApply(ReplicaServer::encode);
       }
-      case ReplicaRequest.Confirm(long version, boolean patient) -> {
-        return replica.confirm(version, patient).thenApply(ReplicaServer::encode);
+      case ReplicaRequest.Confirm confirm -> {
+        return replica.confirm(confirm).thenApply(ReplicaServer::encode);
       }
       case ReplicaRequest.Probe _ -> {
         return replica.probe().thenApply(ReplicaServer::encode);

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * that most syncs change no file size and need not wait for the file system's journal.
  */
 final class StagingFile implements AutoCloseable {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final String FORMAT_NAME = "hindsight staging log";
   private static final byte[] HEADER =

@@ -6,6 +6,7 @@ import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
@@ -18,6 +19,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
@@ -29,6 +31,7 @@ import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.LedgerServer;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
@@ -51,7 +54,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerRebuildTest {
   private static final List<String> MEMBERS = List.of("ledger");
@@ -221,12 +223,15 @@ class LedgerRebuildTest {
   @Test
   void aNodeOutsideTheFirstLayoutStopsAnEmptyLedgerAndKeepsItsData() throws IOException {
     try (networks) {
+      // A client that saw the lost ledger would stop the empty one by itself.
+      Network first = networks.start("first gateway");
       try (LedgerServer _ = ledger("lost");
           ReplicaServer a = replica("a");
           ReplicaServer c = replica("c");
-          Writer writer = writer(gateway)) {
+          Writer writer =
+              new Writer(first, RemoteLedger.connect(first, MEMBERS), folder.resolve("gateway"))) {
         await(a::ready);
-        LedgerClient ledger = RemoteLedger.connect(gateway, MEMBERS);
+        LedgerClient ledger = RemoteLedger.connect(first, MEMBERS);
         for (LayoutChange step :
             List.of(
                 new LayoutChange.AddFollower(0, "c"),
@@ -237,6 +242,8 @@ class LedgerRebuildTest {
         await(() -> !c.status().isEmpty() && c.ready());
         writer.write(insert(quads(LocalCluster.LEFT, 0, 3))).join();
       }
+      networks.stop("first gateway");
+      networks.stop("c");
       Folders.delete(folder.resolve("a"));
       try (LedgerServer empty = ledger("empty");
           ReplicaServer a = replica("a")) {
@@ -299,9 +306,8 @@ class LedgerRebuildTest {
     }
   }
 
-  /** The other store has gone on, so its half has no place in its order any more. */
+  /** The other store goes on meanwhile, with all that the write would not change. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aWriteThatOnlyAWaivedStoreAppliedComesBackWhole() {
     try (networks) {
       Layout layout;
@@ -337,6 +343,11 @@ class LedgerRebuildTest {
             List.of());
         await(a::ready);
         writer.write(insert(quads(LocalCluster.LEFT, 10, 11))).join();
+        Write rival = Write.of(List.of(), quads(LocalCluster.LEFT, 1, 2), List.of());
+        assertTrue(
+            assertThrows(HindsightException.class, () -> Fiber.await(writer.write(rival)))
+                .getMessage()
+                .contains("store right"));
         try (ReplicaServer b = replica("b")) {
           await(() -> empty.state().contains("a rebuild"));
           LedgerRebuild.run(gateway, MEMBERS, layout, LedgerRebuild.Absent.NONE, List.of());

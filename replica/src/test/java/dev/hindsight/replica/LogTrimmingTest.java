@@ -10,6 +10,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.storage.ShardChange;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +32,7 @@ class LogTrimmingTest {
   private final MemoryLedger ledger = new MemoryLedger(LAYOUT);
 
   @TempDir Path folder;
+  private String key = "";
 
   @Test
   void aCommitThatAnotherShardLacksStaysInTheLogWhileLaterOnesGo() throws IOException {
@@ -50,6 +53,20 @@ class LogTrimmingTest {
     }
   }
 
+  @Test
+  void keysGoFromTheLogOnlyOnceTheDossiersHaveBeenToldToTakeThem() throws IOException {
+    key = "key";
+    try (LocalNetworks networks = new LocalNetworks();
+        LocalShard disk = new LocalShard(folder, LAYOUT.shard(0), networks.start("a"))) {
+      int commits = 2 * (int) (LogParts.KEPT_BYTES >> 20);
+      LongStream.rangeClosed(1, commits).forEach(version -> commit(disk, version));
+      report(0, "a", commits);
+      report(1, "b", 1);
+      assertTrue(trimmed(disk).getFirst() > 1);
+      assertTrue(ledger.latest().settings().containsKey(Dossier.PROVE.key()));
+    }
+  }
+
   /** Only the first touches shard 1 too. Each takes a MiB of the log. */
   private void commit(LocalShard disk, long version) {
     WriteId id = new WriteId(0, 1, version);
@@ -58,7 +75,8 @@ class LogTrimmingTest {
     ledger.submit(new Command.Commit(record, LAYOUT.epoch(), List.of(), null, ""));
     Encoder change = new Encoder();
     ShardChange.of(List.of(), List.of(), List.of()).encode(change);
-    WritePart batch = new WritePart(change.toBytes(), List.of(), List.of(), "", new byte[1 << 20]);
+    WritePart batch =
+        new WritePart(change.toBytes(), List.of(), List.of(), key, new byte[1 << 20], 0);
     disk.apply(new Commit(new Link(version, version - 1, id), batch), List.of()).join();
     disk.sync().join();
   }

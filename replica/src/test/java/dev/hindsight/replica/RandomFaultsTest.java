@@ -10,9 +10,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Random writes, reads and faults within the fault model. {@code -Dseeds=N} runs more. */
 class RandomFaultsTest {
@@ -46,6 +50,41 @@ class RandomFaultsTest {
         acknowledged > 20L * seeds && reads > 20L * seeds && copies > seeds / 4,
         "too little happened: %d commits, %d reads, %d copies"
             .formatted(acknowledged, reads, copies));
+  }
+
+  @Test
+  void noLossOfTheLedgerBreaksAPromise() {
+    Map<String, Integer> counts = new TreeMap<>();
+    int seeds = Integer.getInteger("seeds", 100);
+    for (long seed = 0; seed < seeds; seed++) {
+      LossStorm storm = new LossStorm(seed, LossStorm.Rule.NONE);
+      assertEquals(List.of(), storm.run(), "seed " + seed);
+      storm.counts.forEach((event, count) -> counts.merge(event, count, Integer::sum));
+    }
+    for (String event :
+        List.of(
+            "acknowledged",
+            "empty ledgers",
+            "old ledgers",
+            "empty replicas",
+            "rebuilds",
+            "overrides",
+            "waivers",
+            "SplitShard",
+            "DropNode")) {
+      assertTrue(counts.getOrDefault(event, 0) > seeds / 10, "too little happened: " + counts);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void withoutAnyOneRuleALossOfTheLedgerBreaksAPromise(LossStorm.Rule rule) {
+    assertTrue(
+        LongStream.range(0, 1_000)
+            .anyMatch(
+                seed ->
+                    !new LossStorm(seed, rule).run().isEmpty()
+                        && new LossStorm(seed, LossStorm.Rule.NONE).run().isEmpty()));
   }
 
   private static final class Storm {

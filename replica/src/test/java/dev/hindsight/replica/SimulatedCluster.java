@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
@@ -42,7 +43,8 @@ import java.util.stream.Stream;
 
 /**
  * The real {@link Committer}, {@link Replica} and ledger state machine over simulated disks and
- * messages. Nodes a, b, c vote for shard 0 and f follows it; x, y, z vote for shard 1.
+ * messages. Nodes a, b, c vote for shard 0 and f follows it; x, y, z vote for shard 1. Where writes
+ * may skip their staging, both shards are of one store, since no others do.
  */
 final class SimulatedCluster {
   /** A rule to take out. Each is undone around the real code, which has no switch for it. */
@@ -74,7 +76,7 @@ final class SimulatedCluster {
     long nonce;
   }
 
-  /** A write of one quad, with this subject, to each of some shards. */
+  /** A write of one quad, with this subject as its object, to each of some shards. */
   record Attempt(Term subject, int[] shards, CompletableFuture<Long> result) {}
 
   final Simulator simulator;
@@ -104,27 +106,20 @@ final class SimulatedCluster {
     simulator = new Simulator(seed);
     ledger =
         new MemoryLedger(
-            Layout.EMPTY
-                .with(new LayoutChange.AddStore("s0", List.of(VOTERS.get(0))))
-                .with(new LayoutChange.AddStore("s1", List.of(VOTERS.get(1))))
+            (route == Route.STAGED
+                    ? Layout.EMPTY
+                        .with(new LayoutChange.AddStore("s0", List.of(VOTERS.get(0))))
+                        .with(new LayoutChange.AddStore("s1", List.of(VOTERS.get(1))))
+                    : Layout.EMPTY.with(new LayoutChange.AddStore("s0", VOTERS)))
                 .with(new LayoutChange.AddFollower(0, "f")));
     Host leader = simulator.boot(LEDGER);
     courier = new LeaderCourier(new Wire(leader), leader, NODES.size());
-    every(leader, () -> ledger.submit(new Command.Tick()));
+    leader.every(1_000, () -> ledger.submit(new Command.Tick()));
     NODES.forEach(name -> nodes.put(name, new Node()));
     NODES.forEach(this::start);
     startGateway("g0");
     startGateway("g1");
     simulator.run(100);
-  }
-
-  private static void every(Host host, Runnable task) {
-    host.after(
-        1_000,
-        () -> {
-          task.run();
-          every(host, task);
-        });
   }
 
   static int shardOf(String node) {
@@ -162,7 +157,7 @@ final class SimulatedCluster {
     Node node = nodes.get(name);
     Host host = simulator.boot(name);
     copies += node.disk == null ? 0 : node.disk.copies;
-    node.disk = new SimulatedDisk(simulator, host, node.platter, peer -> nodes.get(peer).disk);
+    node.disk = new SimulatedDisk(simulator, host, node.platter, (peer, _) -> nodes.get(peer).disk);
     node.replica =
         new Replica(
             new Surroundings(new Wire(host), new Remote(host), host),
@@ -180,7 +175,7 @@ final class SimulatedCluster {
               host.after(50, () -> start(name));
             });
     node.replica.start();
-    every(host, node.replica::tick);
+    host.every(1_000, node.replica::tick);
   }
 
   void kill(String name) {
@@ -204,7 +199,7 @@ final class SimulatedCluster {
     Term subject = Term.iri("urn:write:" + attempts.size());
     List<Quad> quads =
         IntStream.of(shards)
-            .mapToObj(shard -> new Quad(subject, subject, subject, Term.iri("urn:store:s" + shard)))
+            .mapToObj(shard -> quadIn(ledger.latest().layout(), shard, subject))
             .toList();
     CompletableFuture<Long> result =
         gateways.get(gateway).commit(Write.of(List.of(), List.of(), quads).withIdempotencyKey(key));
@@ -218,6 +213,17 @@ final class SimulatedCluster {
                         wrongAnswers.add(
                             subject + " was acknowledged, and only the ledger knows it")));
     return result;
+  }
+
+  private static Quad quadIn(Layout layout, int id, Term object) {
+    Shard shard = layout.shard(id);
+    Term subject =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> Term.iri(object.hash() + ":" + i))
+            .filter(term -> shard.owns(term.hash()))
+            .findFirst()
+            .orElseThrow();
+    return new Quad(subject, object, object, layout.store(shard.store()).graph());
   }
 
   /** How many of a shard's voters would know of a commit after a power cut, with no ledger. */
@@ -290,7 +296,7 @@ final class SimulatedCluster {
           dev.hindsight.storage.ShardChange.decode(new Decoder(commit.batch().change()))
               .inserts()
               .getFirst()
-              .subject();
+              .object();
       if (versions.put(subject, commit.link().version()) != null) {
         found.add(subject + " applied twice");
       }

@@ -3,6 +3,7 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,11 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A disk that loses what was not synced. Its data is the list of the commits applied. */
-final class SimulatedDisk implements ShardDisk {
+final class SimulatedDisk implements SurveyedShard {
   /** What outlives a process: flushed data, and the log. */
   record Platter(List<Commit> flushed, List<LogEntry> log) {
     static Platter blank() {
@@ -30,10 +32,14 @@ final class SimulatedDisk implements ShardDisk {
   private final Simulator simulator;
   private final Simulator.Host host;
   private final Platter platter;
-  private final Function<String, SimulatedDisk> peers;
+  private final BiFunction<String, Integer, SimulatedDisk> peers;
   private final Map<WriteId, WritePart> staged = new HashMap<>();
   private final List<LogEntry> unsynced = new ArrayList<>();
   private CompletableFuture<Void> nextSync = new CompletableFuture<>();
+
+  /** Whether a sync ends before it returns, as for a caller that blocks. */
+  boolean syncsAtOnce;
+
   int copies;
   int syncs;
 
@@ -41,7 +47,7 @@ final class SimulatedDisk implements ShardDisk {
       Simulator simulator,
       Simulator.Host host,
       Platter platter,
-      Function<String, SimulatedDisk> peers) {
+      BiFunction<String, Integer, SimulatedDisk> peers) {
     this.simulator = simulator;
     this.host = host;
     this.platter = platter;
@@ -124,7 +130,7 @@ final class SimulatedDisk implements ShardDisk {
   @Override
   public CompletableFuture<Void> sync() {
     syncs++;
-    return CompletableFuture.runAsync(this::write, this::later);
+    return CompletableFuture.runAsync(this::write, syncsAtOnce ? Runnable::run : this::later);
   }
 
   private void later(Runnable task) {
@@ -157,7 +163,7 @@ final class SimulatedDisk implements ShardDisk {
             ErrorCode.NODE_UNREACHABLE,
             () ->
                 CompletableFuture.supplyAsync(
-                    () -> peers.apply(node).lend(leastVersion), Runnable::run))
+                    () -> peers.apply(node, source).lend(leastVersion), Runnable::run))
         .thenAccept(
             commits -> {
               copies++;
@@ -166,6 +172,19 @@ final class SimulatedDisk implements ShardDisk {
               flush();
             });
   }
+
+  @Override
+  public void readLog(Consumer<LogEntry> reader) {
+    Stream.concat(platter.log().stream(), unsynced.stream()).forEach(reader);
+  }
+
+  @Override
+  public ShardView view(long version) {
+    return ShardView.empty();
+  }
+
+  @Override
+  public void preview(WritePart batch, Consumer<ShardView> reader) {}
 
   private List<Commit> lend(long leastVersion) {
     if (applied() < leastVersion) {

@@ -39,6 +39,15 @@ final class Simulator {
       events.add(new Event(now + millis, order++, this, task));
       return () -> {};
     }
+
+    void every(long millis, Runnable task) {
+      after(
+          millis,
+          () -> {
+            task.run();
+            every(millis, task);
+          });
+    }
   }
 
   final Random random;

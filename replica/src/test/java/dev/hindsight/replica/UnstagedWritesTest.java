@@ -101,7 +101,7 @@ class UnstagedWritesTest {
   }
 
   @Test
-  void aStoreThatDiesLeavesHalfASecondOfWritesUnknownAndGetsThemWhenItIsBack() {
+  void aShardThatDiesLeavesHalfASecondOfWritesUnknownAndGetsThemWhenItIsBack() {
     for (Route route : List.of(Route.FROM_GATEWAY, Route.FROM_LEADER)) {
       SimulatedCluster cluster = busy(Rule.NONE, route);
       SimulatedCluster.VOTERS.get(1).forEach(cluster::kill);
@@ -120,7 +120,7 @@ class UnstagedWritesTest {
         assertEquals(
             tenth < 5 ? ErrorCode.WRITE_OUTCOME_UNKNOWN : ErrorCode.WRITE_NOT_APPLIED,
             failure.code());
-        assertTrue(failure.getMessage().contains("store s1"), failure.getMessage());
+        assertTrue(failure.getMessage().contains("shard 1"), failure.getMessage());
       }
       SimulatedCluster.VOTERS.get(1).forEach(cluster::start);
       assertEquals(List.of(), cluster.violations());

@@ -163,11 +163,16 @@ public final class Committer {
   /** The gateway of the first try may have died before it could confirm it. */
   private CompletableFuture<Long> confirm(Outcome.Duplicate first) {
     int[] shards = first.unconfirmedShards().stream().mapToInt(Integer::intValue).toArray();
-    return confirm(first.version(), shards, null, ANSWER_MILLIS, false);
+    return confirm(first.version(), null, shards, null, ANSWER_MILLIS, false);
   }
 
   private CompletableFuture<Long> confirm(
-      long version, int[] shards, @Nullable Layout layout, long answerMillis, boolean patient) {
+      long version,
+      @Nullable WriteId id,
+      int[] shards,
+      @Nullable Layout layout,
+      long answerMillis,
+      boolean patient) {
     // A voter waits only some seconds for a commit, and may take longer to apply a load.
     long patienceMillis =
         answerMillis > ANSWER_MILLIS
@@ -175,7 +180,8 @@ public final class Committer {
             : PATIENCE_MILLIS;
     Majorities.Limits limits =
         new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS, patient);
-    return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(layout);
+    return new Confirmation(network, ledger, timers, laggards, version, id, shards, limits)
+        .run(layout);
   }
 
   /** Gives a failure before any commit the code that says so. Causes in the request keep theirs. */
@@ -283,6 +289,7 @@ public final class Committer {
       try {
         split = new SplitWrite(catalog, write);
         addition.accept(split);
+        split.requireUnheld();
 
         admit(catalog.layout(), split.stores());
       } catch (RuntimeException failure) {
@@ -413,7 +420,15 @@ public final class Committer {
           try {
             round.announce(network, commit);
           } finally {
-            endWith(shards, confirm(commit.version(), shards, round.layout, answerMillis, patient));
+            endWith(
+                shards,
+                confirm(
+                    commit.version(),
+                    round.command.record().id(),
+                    shards,
+                    round.layout,
+                    answerMillis,
+                    patient));
           }
         }
         case Outcome.Duplicate first -> {

@@ -1,11 +1,13 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Majorities.Vote;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ final class Confirmation {
   private final Timers timers;
   private final Laggards laggards;
   private final long version;
+  private final @Nullable WriteId id;
   private final int[] shards;
   private final Majorities.Limits limits;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
@@ -38,6 +41,7 @@ final class Confirmation {
       Timers timers,
       Laggards laggards,
       long version,
+      @Nullable WriteId id,
       int[] shards,
       Majorities.Limits limits) {
     this.network = network;
@@ -45,6 +49,7 @@ final class Confirmation {
     this.timers = timers;
     this.laggards = laggards;
     this.version = version;
+    this.id = id;
     this.shards = shards;
     this.limits = limits;
   }
@@ -71,8 +76,12 @@ final class Confirmation {
 
   private void ask(Layout layout) {
     List<Vote> votes = new ArrayList<>(shards.length);
-    for (int id : shards) {
-      votes.add(Vote.toConfirm(layout.shard(id), laggards, version, limits.patient()));
+    for (int shard : shards) {
+      votes.add(
+          Vote.toConfirm(
+              layout.shard(shard),
+              laggards,
+              new ReplicaRequest.Confirm(version, limits.patient(), id)));
     }
     Majorities majorities = new Majorities(network, timers, layout, votes, limits);
     majorities

@@ -8,13 +8,19 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Waivers;
 import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.Timers;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +43,10 @@ public final class Confirmations implements CommitListener {
   private static final long ASK_LEDGER_MILLIS = 50;
   private static final long ANSWER_MILLIS = 500;
   private static final long RETRY_MILLIS = 100;
+
+  /** Versions this far apart have an operator's command between them. */
+  private static final long SKIP = Eras.GAP / 4;
+
   private static final long PROVE_AGAIN_MILLIS = 1_000;
 
   /** It stops asking this long after a reader last wanted to know. */
@@ -53,7 +63,15 @@ public final class Confirmations implements CommitListener {
   private volatile OfShard[] shards = {};
   private final AtomicBoolean proving = new AtomicBoolean();
   private volatile long waived;
+  private volatile List<Hold> holds = List.of();
   private volatile boolean closed;
+  private volatile long heardVersion;
+
+  /**
+   * Where an operator's command last resumed the ledger. It may have dropped commits of earlier
+   * snapshots, so no later commit confirms those.
+   */
+  private volatile long skippedTo;
 
   Confirmations(Network network, LedgerClient ledger, Timers timers) {
     this.network = network;
@@ -63,6 +81,7 @@ public final class Confirmations implements CommitListener {
 
   @Override
   public void changed(Change change, Catalog after) {
+    heardVersion = after.version();
     if (change instanceof CommitRecord record) {
       for (int id : record.shards()) {
         int store = after.layout().shard(id).store();
@@ -83,6 +102,11 @@ public final class Confirmations implements CommitListener {
 
   @Override
   public void jumped(Catalog to) {
+    if (to.version() - heardVersion > SKIP) {
+      skippedTo = to.version();
+      Arrays.stream(shards).forEach(OfShard::abandon);
+    }
+    heardVersion = to.version();
     follow(to, 0);
   }
 
@@ -102,6 +126,12 @@ public final class Confirmations implements CommitListener {
     }
     shards = all;
     waived = Waivers.in(catalog);
+    holds = Hold.inForce(catalog);
+  }
+
+  /** Whether it is of a ledger that has skipped since. A rebuild skips the layout's epoch too. */
+  private boolean isUnheard(ShardCommits state) {
+    return Math.max(state.confirmed(), state.layoutEpoch()) - heardVersion > SKIP;
   }
 
   private static int bucket(Term predicate) {
@@ -113,11 +143,20 @@ public final class Confirmations implements CommitListener {
     return waived;
   }
 
+  /** The writes that await those stores. */
+  public List<Hold> holds() {
+    return holds;
+  }
+
   /**
    * A commit that a read of a predicate, or of any, may see in a shard and that is not known to be
    * confirmed. 0 if there is none.
    */
   public long unconfirmed(Catalog catalog, int shard, @Nullable Term predicate) {
+    if (catalog.version() < skippedTo) {
+      throw new HindsightException(
+          ErrorCode.LEDGER_UNREACHABLE, "the ledger was resumed by an operator during the request");
+    }
     OfShard known = shards[shard];
     long commit = catalog.lastCommit(shard);
     if (predicate != null && commit > known.confirmed) {
@@ -229,6 +268,10 @@ public final class Confirmations implements CommitListener {
       return reached;
     }
 
+    synchronized void abandon() {
+      waiting.clear();
+    }
+
     void reach(long commit) {
       List<CompletableFuture<Boolean>> reached;
       synchronized (this) {
@@ -265,14 +308,16 @@ public final class Confirmations implements CommitListener {
           () ->
               ledger
                   .commits(id, commit, Long.MAX_VALUE, 0)
-                  .thenAccept(state -> reach(state.confirmed()));
+                  .thenAccept(state -> reach(isUnheard(state) ? 0 : state.confirmed()));
       Runnable cancel = timers.after(ASK_LEDGER_MILLIS, askLedger);
       Majorities voters =
           new Majorities(
               network,
               timers,
               layout,
-              List.of(Majorities.Vote.toConfirm(layout.shard(id), laggards, commit, false)),
+              List.of(
+                  Majorities.Vote.toConfirm(
+                      layout.shard(id), laggards, new ReplicaRequest.Confirm(commit, false))),
               new Majorities.Limits(timers.nowMillis(), ANSWER_MILLIS, false));
       voters
           .start(laggards.patienceMillis())

@@ -110,7 +110,9 @@ public final class LeaderCourier implements Courier {
             network,
             timers,
             layout,
-            List.of(Majorities.Vote.toConfirm(layout.shard(shard), laggards, version, false)),
+            List.of(
+                Majorities.Vote.toConfirm(
+                    layout.shard(shard), laggards, new ReplicaRequest.Confirm(version, false))),
             new Majorities.Limits(beganMillis, ANSWER_MILLIS, false));
     return majority
         .start(Math.max(LEAST_SPARE_MILLIS, laggards.patienceMillis()))

@@ -49,12 +49,8 @@ final class Majorities {
     }
 
     /** Asks a majority to apply and sync a commit. */
-    static Vote toConfirm(Shard shard, Laggards laggards, long version, boolean patient) {
-      return new Vote(
-          shard,
-          laggards.order(shard),
-          shard.majority(),
-          new ReplicaRequest.Confirm(version, patient));
+    static Vote toConfirm(Shard shard, Laggards laggards, ReplicaRequest.Confirm request) {
+      return new Vote(shard, laggards.order(shard), shard.majority(), request);
     }
 
     private int count(Answer wanted) {

@@ -13,6 +13,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -307,12 +309,13 @@ final class SplitWrite {
   /** In the order of the record's shards. */
   List<Part> parts() {
     List<Part> parts = new ArrayList<>(drafts.size());
+    long shared = Long.bitCount(stores()) > 1 ? stores() : 0;
     drafts.forEach(
         (shard, draft) ->
             parts.add(
                 new Part(
                     layout.shard(shard),
-                    draft.toBatch(idempotencyKey),
+                    draft.toBatch(idempotencyKey).sharedBy(shared),
                     conditional ? catalog.lastCommit(shard) : 0)));
     return parts;
   }
@@ -332,16 +335,33 @@ final class SplitWrite {
 
   /**
    * Whether these batches are the whole write, and it could do without staging. A conditional write
-   * cannot: see {@link ReplicaRequest.Stage}.
+   * cannot: see {@link ReplicaRequest.Stage}. Nor can one of several stores, each of which must
+   * know of it before another may apply it: see {@link Hold}.
    */
   boolean fitsInRecord(List<ShardBatch> carried) {
     return !conditional
+        && Long.bitCount(stores()) == 1
         && !carried.isEmpty()
         && carried.size() == drafts.size()
         && drafts.values().stream().noneMatch(draft -> draft.bulk)
         && carried.stream().noneMatch(part -> part.batch().hasFiles())
         && carried.stream().mapToLong(part -> part.batch().change().length).sum() * carried.size()
             <= MOST_UNSTAGED_BYTES;
+  }
+
+  /** Refuses a write that might not commute with one that awaits a waived store. */
+  void requireUnheld() {
+    for (Hold hold : Hold.inForce(catalog)) {
+      Draft draft = drafts.get(hold.shard());
+      if (draft != null
+          && (!draft.cleared.isEmpty()
+              || !draft.added.isEmpty()
+              || !draft.subtracted.isEmpty()
+              || Stream.concat(draft.deletes.stream(), draft.inserts.stream())
+                  .anyMatch(quad -> hold.covers(quad.subject(), quad.predicate())))) {
+        throw hold.refusal(catalog, stores.allowed());
+      }
+    }
   }
 
   int[] shards() {

@@ -154,7 +154,7 @@ final class LedgerCommands {
         "Rebuild a ledger that has lost data or was rolled back, from what the replicas have applied.",
         "First start every node, lost members on empty folders.",
         "Revocations may have been lost, so this ends every token, and prints a new one.",
-        "Until then, that is in " + TOKEN_FILE + " in the cluster's folder."
+        "Until then, that is the last line of " + TOKEN_FILE + " in the cluster's folder."
       })
   static final class Rebuild extends ChangeCommand {
     @Option(
@@ -178,21 +178,31 @@ final class LedgerCommands {
       AdminClient operator = changer.operator();
       // If this command dies once the ledger is rebuilt, nobody else has the one token that works.
       Path kept = changer.cluster().folder().resolve(TOKEN_FILE);
-      String token = Files.exists(kept) ? TextFiles.read(kept).strip() : GatewaySettings.newToken();
+      // An earlier run's may be that one still, or may have been revoked since.
+      String earlier = Files.exists(kept) ? TextFiles.read(kept) : "";
+      String token = GatewaySettings.newToken();
       List<Change.Setting> settings = new ArrayList<>();
       settings.add(config.settings().policy().asSetting());
       if (config.tls()) {
-        TextFiles.writePrivate(kept, token + "\n");
+        TextFiles.writePrivate(kept, earlier + token + "\n");
         settings.addAll(Tokens.startingOver(rootHashes(changer), token));
       }
       awaitMembers(changer);
-      long inDoubt =
-          LedgerRebuild.run(
-              operator.network(),
-              config.namesWith(Role.LEDGER),
-              operator.lastKnownLayout(Map.of()),
-              new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
-              settings);
+      long inDoubt;
+      try {
+        inDoubt =
+            LedgerRebuild.run(
+                operator.network(),
+                config.namesWith(Role.LEDGER),
+                operator.lastKnownLayout(Map.of()),
+                new LedgerRebuild.Absent(Set.copyOf(without), known(waived, changer)),
+                settings);
+      } catch (HindsightException failure) {
+        if (failure.code() == ErrorCode.CONFLICT && !earlier.isEmpty()) {
+          TextFiles.writePrivate(kept, earlier);
+        }
+        throw failure;
+      }
       System.out.println(
           "The ledger has been rebuilt, with every acknowledged write."
               + (inDoubt == 0

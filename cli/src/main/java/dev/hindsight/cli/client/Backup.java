@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.node.config.ConfigJson;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param graphs for each store, in order, the listed graphs whose home it is
  * @param prefixes for the stores that have any, those of their other graphs. Format 1 has none
- * @param keys the idempotency keys of its writes, if it is of all stores. Formats 1 and 2 have none
+ * @param keys the idempotency keys of its writes. Formats 1 and 2 have none
+ * @param keysOf for the stores that have any, a set of bits that says which keys are of their
+ *     writes. Formats before 4 have none
  */
 record Backup(
     int format,
@@ -39,8 +43,11 @@ record Backup(
     Map<String, List<String>> graphs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, List<String>> prefixes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) byte[] keys) {
-  private static final int FORMAT = 3;
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) byte[] keys,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, byte[]> keysOf) {
+
+  private static final int FORMAT = 4;
   static final String DATA = "data.nq.gz";
   private static final String MANIFEST = "backup.json";
   private static final String SUMS = "SHA256SUMS";
@@ -59,7 +66,7 @@ record Backup(
     try {
       JsonNode tree = ConfigJson.MAPPER.readTree(TextFiles.read(file));
       Usage.require(
-          Set.of(1, 2, FORMAT).contains(tree.path("format").asInt()),
+          Set.of(1, 2, 3, FORMAT).contains(tree.path("format").asInt()),
           file + " is not of format 1 to " + FORMAT);
       requireIntact(folder, DATA, sums);
       return ConfigJson.MAPPER.treeToValue(tree, Backup.class);
@@ -121,7 +128,15 @@ record Backup(
   }
 
   /** It has the first format that will do, so that earlier releases can restore it. */
-  static Backup of(long version, long bytes, Map<String, JsonNode> stores, byte[] keys) {
+  static Backup of(long version, long bytes, Map<String, JsonNode> stores, JsonNode keyList)
+      throws IOException {
+    byte[] keys = keyList.has("keys") ? keyList.get("keys").binaryValue() : new byte[0];
+    Map<String, byte[]> keysOf = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> store : keyList.path("stores").properties()) {
+      keysOf.put(store.getKey(), store.getValue().binaryValue());
+    }
+    keysOf.values().removeIf(places -> places.length == 0);
+    keysOf.keySet().retainAll(stores.keySet());
     Map<String, List<String>> graphs = new LinkedHashMap<>();
     Map<String, List<String>> prefixes = new LinkedHashMap<>();
     stores.forEach(
@@ -131,12 +146,21 @@ record Backup(
         });
     prefixes.values().removeIf(List::isEmpty);
     return new Backup(
-        keys.length > 0 ? FORMAT : prefixes.isEmpty() ? 1 : 2,
+        !keysOf.isEmpty() ? FORMAT : keys.length > 0 ? 3 : prefixes.isEmpty() ? 1 : 2,
         version,
         bytes,
         graphs,
         prefixes,
-        keys);
+        keys,
+        keysOf);
+  }
+
+  /** The keys of one store's writes. */
+  byte[] keys(String store) {
+    return KeyTable.select(
+        keys,
+        KeyTable.BARE_KEY_BYTES,
+        BitSet.valueOf(keysOf.getOrDefault(store, new byte[0])).stream());
   }
 
   /** Tells the store of a graph, by its name as it stands in this manifest; null for none. */

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
@@ -113,21 +114,21 @@ public final class BackupCommand implements Callable<Integer> {
     if (stores.values().stream().anyMatch(each -> each.path("emptied").asLong() > body.version())) {
       throw new HindsightException(ErrorCode.NOT_READY, "a store was emptied during the backup");
     }
-    byte[] keys = store == null ? keys(client, body.version()) : new byte[0];
+    JsonNode keys = keys(client, body.version());
     return Backup.of(body.version(), Files.size(data), stores, keys);
   }
 
-  private static byte[] keys(GatewayClient client, long version) throws IOException {
+  private JsonNode keys(GatewayClient client, long version) {
     try {
-      return transfer(() -> client.json(client.request("/keys", "version", version)))
-          .required("keys")
-          .binaryValue();
+      JsonNode keys =
+          transfer(() -> client.json(client.request("/keys", "version", version, "store", store)));
+      return store == null || keys.has("stores") ? keys : MissingNode.getInstance();
     } catch (HindsightException failure) {
       if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
       }
       System.err.println("This gateway's release gives no idempotency keys; none are saved.");
-      return new byte[0];
+      return MissingNode.getInstance();
     }
   }
 

@@ -3,6 +3,8 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.node.config.Usage;
 import java.io.BufferedReader;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Load a backup, whole or not at all, into an empty cluster that has its stores, or in place of one store.")
 public final class RestoreCommand implements Callable<Integer> {
-  private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.KEY_BYTES;
+  private static final int KEY_BYTES_AT_ONCE = 16_384 * KeyTable.BARE_KEY_BYTES;
   private static final String HAS_DATA = "ASK { ?s ?p ?o }";
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
@@ -56,12 +58,18 @@ public final class RestoreCommand implements Callable<Integer> {
         Usage.require(
             present.keySet().containsAll(backup.graphs().keySet()),
             "the cluster needs the backup's stores: " + String.join(",", backup.graphs().keySet()));
-        Usage.require(
-            !client
-                .json(client.request("/sparql", "query", HAS_DATA))
-                .required("boolean")
-                .asBoolean(),
-            "the cluster is not empty; --store replaces one store");
+        if (client
+            .json(client.request("/sparql", "query", HAS_DATA))
+            .required("boolean")
+            .asBoolean()) {
+          Usage.require(
+              UnfinishedRestore.isIn(client, backup, folder),
+              "the cluster is not empty; --store replaces one store");
+          restoreKeys(client, backup);
+          System.out.printf(
+              "The quads of version %d were in place. Restored their keys.%n", backup.version());
+          return 0;
+        }
       } else {
         Usage.require(backup.graphs().containsKey(store), "the backup has no store " + store);
       }
@@ -93,9 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
                           store == null ? null : true)))
               .path("triples")
               .asLong();
-      if (store == null) {
-        restoreKeys(client, backup.keys());
-      }
+      restoreKeys(client, backup);
       progress.close();
       System.out.printf("Restored the %,d quads of version %d.%n", quads, backup.version());
     }
@@ -137,11 +143,30 @@ public final class RestoreCommand implements Callable<Integer> {
   /**
    * After the data, since a key without its write would have a repeat acknowledged and not applied.
    */
-  private static void restoreKeys(GatewayClient client, byte[] keys) throws IOException {
+  private void restoreKeys(GatewayClient client, Backup backup) throws IOException {
+    if (store == null) {
+      post(client, backup.keys(), null);
+      for (String each : backup.keysOf().keySet()) {
+        post(client, backup.keys(each), each);
+      }
+      return;
+    }
+    try {
+      post(client, backup.keys(store), store);
+    } catch (HindsightException failure) {
+      if (failure.code() != ErrorCode.FORBIDDEN) {
+        throw failure;
+      }
+      System.err.println("The backup's idempotency keys are left out: they take admin on '*'.");
+    }
+  }
+
+  private static void post(GatewayClient client, byte[] keys, @Nullable String store)
+      throws IOException {
     for (int from = 0; from < keys.length; from += KEY_BYTES_AT_ONCE) {
       client.json(
           client
-              .request("/keys")
+              .request("/keys", "store", store)
               .header("Content-Type", "application/octet-stream")
               .POST(
                   HttpRequest.BodyPublishers.ofByteArray(

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
@@ -42,7 +43,12 @@ final class RestoredHomes {
     this.client = client;
     this.only = only;
     this.progress = progress;
-    present = Backup.of(0, 0, Backup.readable(client.json(client.request("/stores"))), new byte[0]);
+    present =
+        Backup.of(
+            0,
+            0,
+            Backup.readable(client.json(client.request("/stores"))),
+            MissingNode.getInstance());
     savedHomes = backup.homes();
     presentHomes = present.homes();
   }

@@ -22,10 +22,14 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.replica.LedgerRebuild;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
@@ -34,12 +38,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was acknowledged outlives the ledger's folder, even if no shard's data shows it. */
 @Timeout(240)
@@ -193,6 +199,104 @@ class LostHistoryTest {
               .with("Authorization", "Bearer " + made.json().path("token").asText());
       assertEquals(503, ann.query(ALL).status());
       SmallCluster.await(() -> admin.statuses().getFirst().state().contains("a rebuild"));
+    }
+  }
+
+  private static Client holderOf(Client admin, String name) {
+    String order = "{\"name\": \"" + name + "\", \"write\": [\"a\"]}";
+    return admin.with(
+        "Authorization",
+        "Bearer "
+            + admin
+                .send("POST", "/tokens", "application/json", order)
+                .ok()
+                .json()
+                .path("token")
+                .asText());
+  }
+
+  @Test
+  void aTokensKeysPassToTheNextOfItsNameAndToNoOther() throws Exception {
+    String insert = "INSERT DATA { [] <urn:p> 1 }";
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      holderOf(client, "ann").with("Idempotency-Key", "once").update(insert).ok();
+      client.send("DELETE", "/tokens/ann").ok();
+      holderOf(client, "ann").with("Idempotency-Key", "once").update(insert).ok();
+      assertEquals(1, client.rows(ALL).size());
+      holderOf(client, "bob").with("Idempotency-Key", "once").update(insert).ok();
+      assertEquals(2, client.rows(ALL).size());
+    }
+  }
+
+  @Test
+  void aRepeatedRevocationIsNotDoneUntilAStoreHasNotedIt() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      holderOf(client, "ann");
+      List.of("a", "b").forEach(cluster.networks::stop);
+      assertEquals(503, client.send("DELETE", "/tokens/ann").status());
+      assertEquals(503, client.send("DELETE", "/tokens/ann").status());
+    }
+  }
+
+  /** The other store would have had it within ten seconds of its return. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aClaimThatOnlyAWaivedStoreNotedComesBackWithIt() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      Client client = cluster.gateway();
+      cluster.networks.isolate("a");
+      client.send("POST", "/claim?store=b&prefix=urn:patient:").ok();
+    }
+    loseLedger();
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      LedgerRebuild.run(
+          cluster.networks.start("rebuilder"),
+          HUB,
+          SmallCluster.LAYOUT,
+          new LedgerRebuild.Absent(Set.of(), Set.of("b")),
+          List.of());
+    }
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      SmallCluster.await(() -> !asksForRebuild(cluster) && Waivers.in(catalog(cluster)) == 0);
+      assertEquals(1, catalog(cluster).home(Term.iri("urn:patient:9")));
+    }
+  }
+
+  @Test
+  void aQueryWaitsForAWaivedStoreOnlyWhereItSharesAnUndecidedWrite() throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().update("INSERT DATA { <urn:s> <urn:p> 1 . <urn:t> <urn:p> 2 }").ok();
+      Quad quad =
+          new Quad(
+              Term.iri("urn:s"),
+              Term.iri("urn:p"),
+              Term.iri("urn:half"),
+              SmallCluster.LAYOUT.store(0).graph());
+      Encoder change = new Encoder();
+      ShardChange.of(List.of(), List.of(), List.of(quad)).encode(change);
+      WritePart half = new WritePart(change.toBytes(), List.of(), List.of(), "").sharedBy(0b11);
+      byte[] stage =
+          new ReplicaRequest.Stage(new WriteId(catalog(cluster).version(), 1, 1), half, 0, false)
+              .encode(SmallCluster.LAYOUT.shardFor(0, quad.subject().hash()).id());
+      Network writer = cluster.networks.start("writer");
+      SmallCluster.await(
+          () ->
+              writer
+                  .call("a", Service.REPLICA, stage, 10_000)
+                  .handle((_, failure) -> failure == null)
+                  .join());
+    }
+    UnaryOperator<String> of =
+        subject -> "SELECT ?o FROM <urn:store:a> { <" + subject + "> <urn:p> ?o }";
+    try (SmallCluster cluster = new SmallCluster(folder, List.of("a"))) {
+      admin(cluster).override(Set.of("b"));
+      Client client = cluster.unreadyGateway(null, List.of(), List.of());
+      SmallCluster.await(() -> client.query(of.apply("urn:t")).status() == 200);
+      assertEquals("503 STORE_UNREACHABLE", client.query(of.apply("urn:s")).problem());
+      cluster.ledger().amend(new LayoutChange.DropStore("b")).join();
+      assertEquals(List.of("1"), client.rows(of.apply("urn:s")));
     }
   }
 

@@ -125,6 +125,19 @@ public final class Callers {
     return signOn;
   }
 
+  /**
+   * Whose idempotency keys a caller uses. A token's go with its name, so that they outlive its
+   * secret, and the root token's pass to the one that a rebuild makes.
+   */
+  public String keyHolder(Caller caller) {
+    if (caller.isAnonymous() || caller.user() != null) {
+      return caller.identity();
+    }
+    Catalog latest = ledger.latest();
+    Token token = latest == null ? null : tokens.find(caller.identity(), latest);
+    return "token:" + (token != null && token.madeBy() == null ? Grant.ROOT.name() : caller.name());
+  }
+
   /** The caller's rights at a snapshot, which an anonymous caller does not need. */
   public Rights rights(Caller caller, Supplier<Catalog> snapshot) {
     if (caller.isAnonymous()) {

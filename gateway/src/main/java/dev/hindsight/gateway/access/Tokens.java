@@ -255,6 +255,9 @@ public final class Tokens {
         .values()
         .removeIf(token -> !token.name().equals(name) || !isAdministered(token, rights, catalog));
     if (named.isEmpty()) {
+      // An earlier try may have removed it with no store to note that. This has all before it
+      // noted.
+      set(removing(""));
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no token named " + name);
     }
     Token own = find(caller.identity(), catalog);

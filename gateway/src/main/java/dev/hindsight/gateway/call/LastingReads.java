@@ -10,6 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Waivers;
 import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
@@ -84,6 +85,11 @@ public final class LastingReads implements QueryRunner {
       }
       Term subject = Reach.term(reach.subject(), query);
       Term predicate = Reach.term(reach.predicate(), query);
+      for (Hold hold : confirmations.holds()) {
+        if ((stores & hold.storeIn(catalog)) != 0 && hold.covers(subject, predicate)) {
+          throw hold.refusal(catalog, query.stores());
+        }
+      }
       stores &= predicate == null ? stores : catalog.summary().stores(predicate);
       for (; stores != 0; stores &= stores - 1) {
         for (Shard shard : catalog.layout().shardsOf(Long.numberOfTrailingZeros(stores))) {

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.call.Call;
@@ -9,7 +10,11 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Fiber;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The idempotency keys that go with a backup, so that a write in it is not applied again after a
@@ -25,33 +30,59 @@ final class KeyRoutes {
     exchange.response().json(200, exchange.method().equals("GET") ? list(call) : remember(call));
   }
 
-  private static Map<String, byte[]> list(Call call) {
+  /** Bare keys, and for each store a set of bits that says which are of its writes. */
+  private static Map<String, Object> list(Call call) {
     Catalog catalog = call.catalog();
+    String only = call.parameters().one("store");
+    List<Store> stores =
+        catalog.layout().liveStores().stream()
+            .filter(store -> only == null || store.name().equals(only))
+            .toList();
     call.rights()
         .require(
-            catalog.layout().liveStores().stream()
-                .allMatch(store -> call.rights().canRead(store.id())),
-            "read every store");
+            !stores.isEmpty()
+                && stores.stream().allMatch(store -> call.rights().canRead(store.id())),
+            only == null ? "read every store" : "read store " + only);
     String text = call.parameters().required("version");
     long version = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
     if (version < 0 || version > catalog.version()) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "version is a number from 0 to " + catalog.version());
     }
-    return Map.of("keys", call.exchange().await(call.backend().ledger().keys(version)));
+    byte[] keys = call.exchange().await(call.backend().ledger().keys(version));
+    long[] masks = KeyTable.storesOf(keys);
+    int[] given =
+        IntStream.range(0, masks.length)
+            .filter(key -> only == null || (masks[key] & stores.getFirst().mask()) != 0)
+            .toArray();
+    Map<String, byte[]> places = new LinkedHashMap<>();
+    for (Store store : stores) {
+      BitSet own = new BitSet();
+      IntStream.range(0, given.length)
+          .filter(place -> (masks[given[place]] & store.mask()) != 0)
+          .forEach(own::set);
+      places.put(store.name(), own.toByteArray());
+    }
+    return Map.of(
+        "keys", KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(given)), "stores", places);
   }
 
   private static Map<String, Long> remember(Call call) {
     call.rights().requireAdmin();
-    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+    WriteKind.KEYS.check(call.exchange());
+    String store = call.parameters().one("store");
+    long stores =
+        store == null ? 0 : call.rights().writableStore(call.catalog().layout(), store).mask();
     byte[] keys = call.exchange().bytes();
-    if (keys.length % KeyTable.KEY_BYTES != 0) {
+    if (keys.length % KeyTable.BARE_KEY_BYTES != 0) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
-          "a key has " + KeyTable.KEY_BYTES + " bytes, and the body is not whole keys");
+          "a key has " + KeyTable.BARE_KEY_BYTES + " bytes, and the body is not whole keys");
     }
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-    Outcome outcome = Fiber.await(call.backend().ledger().submit(new Command.Remember(keys)));
+    Outcome outcome =
+        Fiber.await(
+            call.backend().ledger().submit(new Command.Remember(KeyTable.ofBare(keys, stores))));
     if (outcome instanceof Outcome.Unwitnessed unsafe) {
       throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unsafe.message());
     }

@@ -23,6 +23,7 @@ enum WriteKind {
   PIN("plan"),
   SEARCH_FOR_REGRET("seconds"),
   REVOKE("keep-made"),
+  KEYS("store"),
   OTHER_ADMINISTRATION("");
 
   private static final List<String> CONDITIONS =

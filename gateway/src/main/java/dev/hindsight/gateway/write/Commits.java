@@ -19,6 +19,7 @@ import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Write;
@@ -96,7 +97,11 @@ public final class Commits {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
     }
-    return TokenSecrets.hash(call.caller().identity() + " " + given).substring(0, 32)
+    // Releases before 0.3.0 kept keys by identity.
+    return Stream.of(call.backend().callers().keyHolder(call.caller()), call.caller().identity())
+            .distinct()
+            .map(holder -> TokenSecrets.hash(holder + " " + given).substring(0, 32))
+            .collect(Collectors.joining(Command.Commit.ALIAS))
         + " "
         + TokenSecrets.hash(content.get()).substring(0, 16);
   }

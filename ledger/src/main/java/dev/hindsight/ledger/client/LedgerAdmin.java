@@ -1,8 +1,7 @@
 package dev.hindsight.ledger.client;
 
-import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Layout;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -18,12 +17,10 @@ import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -34,16 +31,13 @@ import java.util.stream.Collectors;
  * <p>All need a majority of the members to be running; a lost one is started on an empty folder.
  * All skip many versions, so that no version is ever used for two different writes.
  */
-public final class LedgerAdmin {
+public final class LedgerAdmin implements StoppedLedger {
 
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
   private static final long RESTORE_TIMEOUT_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
   private static final int POLLS = 600;
   private static final int POLLS_FOR_STORES = 50;
-
-  /** They travel in one message. Older ones come from a dossier. */
-  private static final int MOST_KEYS = 100_000;
 
   /**
    * What one replica holds.
@@ -84,7 +78,7 @@ public final class LedgerAdmin {
         requireStopped(List.of()), 0, new Command.Resume(newEra(), List.copyOf(goneStores)));
   }
 
-  /** A mark for a rebuilt ledger, far past this version and all that the running members know. */
+  @Override
   public Mark markAfter(long version) {
     return new Mark(
         newEra(),
@@ -95,31 +89,9 @@ public final class LedgerAdmin {
     return ThreadLocalRandom.current().nextLong() | 1;
   }
 
-  /**
-   * Resumes from the best surviving log, or from none, plus every commit that some replica applied.
-   *
-   * @param layout the newest that any replica knows
-   * @param contents the graphs and, by {@code load}, the predicates and namespaces that replicas
-   *     hold or have staged. It may hold more than the ledger lost, never less, and names no shard
-   * @param settings they take the place of all that survive; none keeps those
-   */
-  public void rebuild(
-      Layout layout,
-      List<ReplicaReport> replicas,
-      CommitRecordBuilder contents,
-      List<Change.Setting> settings,
-      Command.Renewal renewal) {
-    restart(
-        requireStopped(replicas),
-        renewal.mark().version(),
-        new Command.Restore(
-            renewal.mark().era(),
-            layout,
-            tails(replicas),
-            contents.build(new WriteId(0, 0, 0)),
-            settings,
-            newestKeys(replicas),
-            renewal));
+  @Override
+  public void rebuild(Command.Restore restore, List<ReplicaReport> replicas) {
+    restart(requireStopped(replicas), requireNonNull(restore.renewal()).mark().version(), restore);
   }
 
   /** The log gets a new name, so that a member that is absent cannot bring the old one back. */
@@ -179,11 +151,12 @@ public final class LedgerAdmin {
                 .collect(Collectors.joining("; ")));
   }
 
-  /**
-   * Gives the members that run. Fails unless they are a majority, and yet do not work or lack what
-   * these replicas have applied.
-   */
-  public List<MemberStatus> requireStopped(List<ReplicaReport> replicas) {
+  @Override
+  public long stoppedAt(List<ReplicaReport> replicas) {
+    return requireStopped(replicas).stream().mapToLong(MemberStatus::version).max().orElseThrow();
+  }
+
+  private List<MemberStatus> requireStopped(List<ReplicaReport> replicas) {
     List<MemberStatus> running = statuses();
     if (running.size() < members.majority()) {
       throw new HindsightException(
@@ -202,42 +175,5 @@ public final class LedgerAdmin {
   private boolean isWorking(List<MemberStatus> statuses) {
     return statuses.stream().filter(status -> status.trusted() && status.confirmed()).count()
         >= members.majority();
-  }
-
-  private static List<Command.UsedKey> newestKeys(List<ReplicaReport> replicas) {
-    return replicas.stream()
-        .flatMap(replica -> replica.keys.stream())
-        .distinct()
-        .sorted(Comparator.comparingLong(Command.UsedKey::version).reversed())
-        .limit(MOST_KEYS)
-        .toList()
-        .reversed();
-  }
-
-  /** A write that one shard has applied is committed on each shard that still has it staged. */
-  public static List<Command.Tail> tails(List<ReplicaReport> replicas) {
-    TreeMap<Long, WriteId> commits = new TreeMap<>();
-    replicas.forEach(
-        replica -> replica.recent.forEach(link -> commits.put(link.version(), link.id())));
-    List<Command.Tail> tails = new ArrayList<>();
-    replicas.stream()
-        .collect(Collectors.groupingBy(ReplicaReport::shard, TreeMap::new, Collectors.toList()))
-        .forEach(
-            (shard, copies) -> {
-              long base = copies.stream().mapToLong(ReplicaReport::applied).max().orElseThrow();
-              List<Link> links = new ArrayList<>();
-              commits
-                  .tailMap(base, false)
-                  .forEach(
-                      (version, id) -> {
-                        if (copies.stream().anyMatch(copy -> copy.staged.contains(id))) {
-                          links.add(
-                              new Link(
-                                  version, links.isEmpty() ? base : links.getLast().version(), id));
-                        }
-                      });
-              tails.add(new Command.Tail(shard, base, links));
-            });
-    return tails;
   }
 }

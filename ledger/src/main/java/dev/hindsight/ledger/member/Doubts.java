@@ -6,13 +6,16 @@ import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.protocol.Receipt;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.Standing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's watch for nodes that know more than the ledger, and for waived stores that come back.
@@ -20,14 +23,17 @@ import java.util.function.Function;
  */
 final class Doubts {
   private final Witnesses witnesses;
-  private final RaftMachine machine;
+  private final AppliedState machine;
   private final Function<Command, CompletableFuture<Receipt>> ledger;
   private final Map<Integer, RollCall> ofWaivedStores = new HashMap<>();
+  private CompletableFuture<?> readmission = CompletableFuture.completedFuture(null);
+  private int readmissions;
+  private @Nullable CompletableFuture<Receipt> proceeding;
   private final Set<Object> open = ConcurrentHashMap.newKeySet();
 
   Doubts(
       Witnesses witnesses,
-      RaftMachine machine,
+      AppliedState machine,
       Function<Command, CompletableFuture<Receipt>> ledger) {
     this.witnesses = witnesses;
     this.machine = machine;
@@ -44,13 +50,31 @@ final class Doubts {
   }
 
   private void put(Object subject, Command command) {
-    if (machine.objector().isEmpty() && open.add(subject)) {
+    if (machine.read(LedgerState::objector).isEmpty() && open.add(subject)) {
       ledger.apply(command).whenComplete((_, _) -> open.remove(subject));
     }
   }
 
+  private CompletableFuture<Receipt> inquire(Standing standing, long stores) {
+    return Inquest.of(witnesses, standing, stores).thenCompose(ledger);
+  }
+
+  /** One step towards letting the stores that are not waived go on. For the member's thread. */
+  boolean mayProceed(Standing standing) {
+    if (standing.waived() == 0) {
+      return true;
+    }
+    if (proceeding == null || proceeding.isCompletedExceptionally()) {
+      proceeding = inquire(standing, ~standing.waived());
+    }
+    return proceeding.state() == Future.State.SUCCESS
+        && machine.index() >= proceeding.resultNow().index();
+  }
+
   /** One step of the roll call of each waived store. For the member's thread. */
   void callWaivedStores() {
+    boolean idle = readmission.isDone();
+    List<Store> confirming = new ArrayList<>();
     Standing standing = machine.read(LedgerState::standing);
     ofWaivedStores.keySet().removeIf(store -> (standing.waived() >>> store & 1) == 0);
     for (Store store : standing.catalog().layout().stores()) {
@@ -58,10 +82,14 @@ final class Doubts {
         RollCall call =
             ofWaivedStores.computeIfAbsent(store.id(), _ -> new RollCall(witnesses, List.of()));
         if (call.objection(standing, store.mask()) == null) {
-          put(store, new Command.Readmit(store.id()));
+          confirming.add(store);
         }
         call.objections(standing).forEach(objection -> put(objection.node(), objection));
       }
+    }
+    // One at a time, since each inquest must know the holds of the one before.
+    if (idle && !confirming.isEmpty()) {
+      readmission = inquire(standing, confirming.get(readmissions++ % confirming.size()).mask());
     }
   }
 }

@@ -268,7 +268,12 @@ final class Member implements AutoCloseable {
   private static boolean isBarrier(List<Command> commands) {
     return commands.size() == 1
         && switch (commands.getFirst()) {
-          case Command.Open _, Command.RestorePart _, Command.Resume _, Command.Objection _ -> true;
+          case Command.Open _,
+              Command.RestorePart _,
+              Command.Resume _,
+              Command.Proceed _,
+              Command.Objection _ ->
+              true;
           default -> false;
         };
   }
@@ -460,6 +465,11 @@ final class Member implements AutoCloseable {
   private @Nullable HindsightException objection() {
     Standing standing = machine.read(LedgerState::standing);
     HindsightException objection = rollCall.objection(standing, ~standing.waived());
+    if (objection == null && !doubts.mayProceed(standing)) {
+      objection =
+          new HindsightException(
+              ErrorCode.NOT_READY, "the writes that other stores share with the waived ones");
+    }
     String user = "a node that follows the layout";
     return doubts.weigh(user, new Testimony(epochInUse.getAsLong(), Mark.NONE))
         ? new HindsightException(ErrorCode.NOT_READY, RollCall.lostTo(List.of(user)))

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,22 @@ final class Notary {
   private static final long ASK_ALL_MILLIS = 250;
 
   private final Witnesses witnesses;
-  private final RaftMachine machine;
+  private final AppliedState machine;
+  private final Executor later;
   private volatile long notedThrough;
   private boolean asking;
   private @Nullable CompletableFuture<Boolean> next;
 
-  Notary(Witnesses witnesses, RaftMachine machine) {
+  Notary(Witnesses witnesses, AppliedState machine) {
+    this(
+        witnesses,
+        machine,
+        CompletableFuture.delayedExecutor(ASK_ALL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
+  }
+
+  /** {@code later} waits for as long as the first shards get, before all are asked. */
+  Notary(Witnesses witnesses, AppliedState machine, Executor later) {
+    this.later = later;
     this.witnesses = witnesses;
     this.machine = machine;
   }
@@ -127,7 +138,7 @@ final class Notary {
               .sorted(Comparator.comparingLong(Shard::fromKey))
               .toList();
       ask(shards.subList(0, Math.min(shards.size(), SHARDS_ASKED_FIRST)))
-          .completeOnTimeout(null, ASK_ALL_MILLIS, TimeUnit.MILLISECONDS)
+          .acceptEither(CompletableFuture.runAsync(() -> {}, later), _ -> {})
           .thenCompose(_ -> ask(enough.isDone() ? List.of() : shards))
           .thenRun(() -> enough.complete(false));
       return enough;

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * {@link LedgerState} as Ratis drives it. An entry is a list of commands; its reply is the version
  * before it and a list of outcomes. Only Ratis' applying thread changes the state, under a lock.
  */
-final class RaftMachine extends BaseStateMachine {
+final class RaftMachine extends BaseStateMachine implements AppliedState {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMachine.class);
 
   /** After a failed snapshot Ratis asks again with every entry, and each try holds up writes. */
@@ -99,7 +99,13 @@ final class RaftMachine extends BaseStateMachine {
     onAdvance = task;
   }
 
-  <T> T read(Function<LedgerState, T> reader) {
+  @Override
+  public long index() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
+  @Override
+  public <T> T read(Function<LedgerState, T> reader) {
     synchronized (lock) {
       return reader.apply(state);
     }

@@ -1,7 +1,11 @@
 package dev.hindsight.ledger.member;
 
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.ledger.Hold;
+import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The replica nodes, as a member has them bear witness to the ledger's history. */
@@ -12,6 +16,17 @@ public interface Witnesses {
    * @param leastFact the node first makes sure that its {@link Dossier} reaches this version
    */
   CompletableFuture<Testimony> ask(String node, long leastFact);
+
+  /**
+   * What the logs of a node's shards hold.
+   *
+   * @param staged the undecided writes that have several stores
+   * @param applied the commits of the writes that were asked about
+   */
+  record Logs(Set<Integer> shards, List<Hold> staged, List<ShardCommits.Link> applied) {}
+
+  /** It may take a while. */
+  CompletableFuture<Logs> search(String node, List<WriteId> writes);
 
   /** The replica nodes of the configuration. A layout that has been lost may have used any. */
   default List<String> configured() {

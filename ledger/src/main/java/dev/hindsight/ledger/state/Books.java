@@ -2,7 +2,10 @@ package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Waivers;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What the ledger knows, which {@link WriteRules} and {@link Recovery} change. */
 final class Books {
@@ -16,6 +19,9 @@ final class Books {
   /** The mask of {@link Waivers#in}. */
   long waived;
 
+  /** Those that are in force. */
+  List<Hold> holds;
+
   Books(Catalog catalog, ShardHistories shards, SettledWrites settled, RecentWrites recent) {
     this.catalog = catalog;
     this.shards = shards;
@@ -23,10 +29,20 @@ final class Books {
     this.recent = recent;
     facts = new Facts(catalog.version());
     waived = Waivers.in(catalog);
+    holds = Hold.inForce(catalog);
+  }
+
+  void followWaivers() {
+    waived = Waivers.in(catalog);
+    holds = Hold.inForce(catalog);
+  }
+
+  Stream<Hold> holdsOn(int shard) {
+    return holds.stream().filter(hold -> hold.shard() == shard);
   }
 
   void followLayout() {
-    waived = Waivers.in(catalog);
+    followWaivers();
     shards.follow(catalog.layout());
   }
 

@@ -9,6 +9,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ByShard;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.Hold;
+import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Mark;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of commands, outcomes and commit lists. Commands are stored: never reuse a tag. */
@@ -49,14 +52,14 @@ public final class Codec {
               List<Command.UsedKey> keys,
               Command.Renewal renewal) -> {
         if (renewal == null) {
-          out.number(11);
+          out.number(11).list(keys, (_, key) -> out.string(key.key()).number(key.version()));
         } else {
-          ByShard.encode(renewal.mark().encode(out.number(40)), renewal.drops())
+          ByShard.encode(renewal.mark().encode(out.number(47)), renewal.drops())
               .list(renewal.waived(), Encoder::string)
-              .bytes(renewal.keys());
+              .bytes(renewal.keys())
+              .list(keys, (_, key) -> key.encode(out));
         }
-        out.list(keys, (_, key) -> key.encode(out))
-            .list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
+        out.list(settings, (_, setting) -> out.string(setting.key()).string(setting.value()));
         layout.encode(out.fixed(nonce));
         out.list(
             tails,
@@ -74,7 +77,9 @@ public final class Codec {
           testimony.encode(out.number(42).string(node));
       case Command.Resume(long era, List<String> waived) ->
           out.number(43).fixed(era).list(waived, Encoder::string);
-      case Command.Remember(byte[] keys) -> out.number(46).bytes(keys);
+      case Command.Remember(byte[] keys) -> out.number(48).bytes(keys);
+      case Command.Proceed(long readmitted, List<Hold> holds) ->
+          out.number(49).fixed(readmitted).list(holds, (_, hold) -> hold.encode(out));
       case Command.Readmit(int store) -> out.number(44).number(store);
       case Command.Confirmed(Map<Integer, Long> commits) -> ByShard.encode(out.number(45), commits);
     }
@@ -94,26 +99,34 @@ public final class Codec {
       case 8 -> new Command.Recall(in.string());
       case 9 -> commit(new byte[0], in);
       case 10 -> restore(null, List.of(), settings(in), in);
-      case 11 -> restore(null, in.list(Command.UsedKey::decode), settings(in), in);
+      case 11 -> restore(null, in.list(Command.UsedKey::decodeBare), settings(in), in);
       case 12 -> new Command.RestorePart(in.fixed(), in.natural(), in.bool(), in.bytes());
       case 13 -> new Command.Settled(in.natural(), in.number(), in.number());
       case 20 -> commit(in.bytes(), in);
 
       case 40 ->
           restore(
-              new Command.Renewal(
-                  Mark.decode(in), ByShard.decode(in), in.list(Decoder::string), in.bytes()),
-              in.list(Command.UsedKey::decode),
+              renewal(in, bare -> KeyTable.ofBare(bare, 0)),
+              in.list(Command.UsedKey::decodeBare),
               settings(in),
               in);
+      case 47 ->
+          restore(renewal(in, keys -> keys), in.list(Command.UsedKey::decode), settings(in), in);
       case 41 -> new Command.Begin(in.fixed());
       case 42 -> new Command.Objection(in.string(), Testimony.decode(in));
       case 43 -> new Command.Resume(in.fixed(), in.list(Decoder::string));
       case 44 -> new Command.Readmit(in.natural());
-      case 46 -> new Command.Remember(in.bytes());
+      case 46 -> new Command.Remember(KeyTable.ofBare(in.bytes(), 0));
+      case 48 -> new Command.Remember(in.bytes());
+      case 49 -> new Command.Proceed(in.fixed(), in.list(Hold::decode));
       case 45 -> new Command.Confirmed(ByShard.decode(in));
       default -> throw Decoder.malformed("unknown ledger command");
     };
+  }
+
+  private static Command.Renewal renewal(Decoder in, UnaryOperator<byte[]> keys) {
+    return new Command.Renewal(
+        Mark.decode(in), ByShard.decode(in), in.list(Decoder::string), keys.apply(in.bytes()));
   }
 
   private static List<Change.Setting> settings(Decoder in) {

@@ -21,6 +21,7 @@ import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.Testimony;
+import dev.hindsight.ledger.Waivers;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ import java.util.function.Supplier;
 public final class LedgerState {
 
   /** Of the log and the snapshots. It rises with any change to what a command does. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** The whole catalog must fit in one message to a starting gateway. */
   public static final long MAX_CONTENT_BYTES = 40 << 20;
@@ -135,10 +136,17 @@ public final class LedgerState {
         history.lastCommit(),
         history.truncatedThrough(),
         books.catalog.layout().epoch(),
-        books.isWaived(books.catalog.layout().shard(shard)) ? 0 : books.settled.floor(),
+        floorOf(shard),
         history.confirmed(),
         history.gaps().stream().filter(gap -> isFinal(gap, history)).toList(),
         books.shards.unstaged.after(shard, afterVersion));
+  }
+
+  /** A staged write is kept while a rebuild may yet find that it had committed. */
+  private long floorOf(int shard) {
+    return books.isWaived(catalog().layout().shard(shard))
+        ? 0
+        : books.holdsOn(shard).mapToLong(hold -> hold.id().begin()).reduce(floor(), Math::min);
   }
 
   /**
@@ -192,6 +200,7 @@ public final class LedgerState {
       case Command.Begin(long era) -> recovery.begin(era);
       case Command.Objection(String node, Testimony testimony) -> recovery.object(node, testimony);
       case Command.Resume resume -> recovery.resume(resume);
+      case Command.Proceed proceed -> recovery.proceed(proceed);
       case Command.Readmit(int store) -> recovery.readmit(store);
       case Command.Tick _ -> {
         books.settled.tick(books.catalog.version());
@@ -223,7 +232,9 @@ public final class LedgerState {
   }
 
   private Outcome settled(int asker, long from, long through) {
+    // The log may be the only proof of a commit that a waived store has yet to apply.
     return through > books.catalog.version()
+            || from < Waivers.since(catalog())
             || books.catalog.layout().shards().stream()
                 .anyMatch(
                     shard ->
@@ -252,6 +263,7 @@ public final class LedgerState {
     out.number(books.facts.last()).string(recovery.objector).number(recovery.objectedThrough);
     histories.forEach(history -> out.number(history.confirmed()));
     histories.forEach(history -> out.list(history.gaps(), (_, gap) -> gap.encode(out)));
+    books.settled.encodeStores(out);
   }
 
   public static LedgerState decode(Decoder in) {
@@ -283,6 +295,9 @@ public final class LedgerState {
     }
     if (in.hasMore()) {
       shards.all.forEach(history -> history.gaps().addAll(in.list(ShardCommits.Gap::decode)));
+    }
+    if (in.hasMore()) {
+      state.books.settled.decodeStores(in);
     }
     return state;
   }

@@ -13,6 +13,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
 import dev.hindsight.ledger.Eras;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Refused;
 import dev.hindsight.ledger.Testimony;
@@ -68,10 +69,9 @@ final class Recovery {
   Outcome resume(Command.Resume resume) {
     Eras eras = Eras.of(books.catalog);
     if (!eras.lists(resume.era())) {
-      renew(
-          eras.then(resume.era(), books.catalog.version()),
-          books.catalog.version() + Eras.GAP,
-          resume.waived());
+      long version = books.catalog.version();
+      endSpentHolds();
+      renew(eras.then(resume.era(), version), version + Eras.GAP, resume.waived());
     }
     return DONE;
   }
@@ -87,7 +87,8 @@ final class Recovery {
         books.catalog = books.catalog.apply(Waivers.setting(books.catalog, store.id(), true));
       }
     }
-    books.waived = Waivers.in(books.catalog);
+    books.followWaivers();
+    endSpentHolds();
     Map<Integer, Long> unknown = new HashMap<>();
     for (Shard shard : books.catalog.layout().shards()) {
       if (books.isWaived(shard)) {
@@ -109,6 +110,50 @@ final class Recovery {
     books.recent.changeEverything(version);
   }
 
+  Outcome proceed(Command.Proceed command) {
+    long waivedAt = Waivers.since(books.catalog);
+    for (Shard shard : books.catalog.layout().shards()) {
+      if (books.isWaived(shard)
+          && !shard.retired()
+          && (command.readmitted() >>> shard.store() & 1) != 0) {
+        books.shards.get(shard.id()).skipThrough(waivedAt - 1);
+      }
+    }
+    books.catalog.layout().stores().stream()
+        .filter(store -> (command.readmitted() & store.mask()) != 0)
+        .forEach(store -> readmit(store.id()));
+    for (Hold hold : command.holds()) {
+      if (hold.id().begin() < waivedAt && isInDoubt(hold)) {
+        note(hold.since(books.shards.get(hold.shard()).truncatedThrough()).asSetting());
+        // A write that was split before this may conflict with it.
+        books.settled.raiseFloor(books.catalog.version());
+      }
+    }
+    endSpentHolds();
+    return DONE;
+  }
+
+  private boolean isInDoubt(Hold hold) {
+    return hold.awaits(books.waived)
+        && books.shards.has(hold.shard())
+        && !books.catalog.layout().shard(hold.shard()).retired()
+        && !books.shards.get(hold.shard()).includes(hold.id())
+        && !books.catalog.settings().containsKey(hold.asSetting().key());
+  }
+
+  private void endSpentHolds() {
+    Hold.all(books.catalog).stream()
+        .filter(hold -> !hold.awaits(books.waived))
+        .forEach(hold -> note(new Change.Setting(hold.asSetting().key(), "")));
+    books.followWaivers();
+  }
+
+  private void note(Change.Setting setting) {
+    Catalog before = books.catalog;
+    books.catalog = before.apply(setting);
+    books.facts.weigh(setting, before, books.catalog);
+  }
+
   Outcome readmit(int store) {
     if ((books.waived >>> store & 1) != 0) {
       Map<Integer, Long> lastCommits =
@@ -118,7 +163,7 @@ final class Recovery {
                   Collectors.toMap(Shard::id, shard -> books.shards.get(shard.id()).lastCommit()));
       books.catalog = books.catalog.apply(Waivers.setting(books.catalog, store, false));
       books.catalog = books.catalog.skippedTo(books.catalog.version(), lastCommits);
-      books.waived = Waivers.in(books.catalog);
+      books.followWaivers();
     }
     return DONE;
   }
@@ -179,7 +224,7 @@ final class Recovery {
     if (renewal != null) {
       books.settled.remember(renewal.keys(), version -> version);
     }
-    restore.keys().forEach(used -> books.settled.used(used.key(), used.version()));
+    restore.keys().forEach(used -> books.settled.used(used.key(), used.version(), used.stores()));
     return DONE;
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import java.security.MessageDigest;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,11 @@ final class SettledWrites {
     }
   }
 
-  private record KeyUse(long version, long fingerprint) {}
+  private record KeyUse(long version, long fingerprint, long stores) {
+    KeyUse and(long more) {
+      return new KeyUse(version, fingerprint, stores | more);
+    }
+  }
 
   /** Oldest first: the version of a commit, or the complement of the version at an abort. */
   private final SequencedMap<WriteId, Long> ids = new LinkedHashMap<>();
@@ -78,6 +84,23 @@ final class SettledWrites {
 
   /** What to answer for an idempotency key that has been used, or null. */
   @Nullable Outcome outcome(String key) {
+    return formsOf(key).stream()
+        .map(this::outcomeOfForm)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A key and then its {@linkplain Command.Commit#ALIAS alias}, each with the fingerprint. */
+  private static List<String> formsOf(String key) {
+    int alias = key.indexOf(Command.Commit.ALIAS);
+    int end = key.indexOf(' ');
+    return alias < 0 || alias > end
+        ? List.of(key)
+        : List.of(key.substring(0, alias) + key.substring(end), key.substring(alias + 1));
+  }
+
+  private @Nullable Outcome outcomeOfForm(String key) {
     KeyUse use = key.isEmpty() ? null : keys.get(KeyHash.of(key));
     if (use == null) {
       return null;
@@ -92,16 +115,19 @@ final class SettledWrites {
     return Term.string(key).hash();
   }
 
-  void committed(WriteId id, String key, long version) {
+  void committed(WriteId id, String key, long version, long stores) {
     ids.put(id, version);
     if (!key.isEmpty()) {
-      used(key, version);
+      used(key, version, stores);
     }
     raiseFloor(version - FLOOR_VERSIONS);
   }
 
-  void used(String key, long version) {
-    used(KeyHash.of(key), new KeyUse(version, fingerprint(key)));
+  void used(String forms, long version, long stores) {
+    String key = formsOf(forms).getFirst();
+    KeyHash hash = KeyHash.of(key);
+    KeyUse known = keys.get(hash);
+    used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
   }
 
   /** Those that were used after a version, as a {@link KeyTable} has them. */
@@ -116,7 +142,8 @@ final class SettledWrites {
                 out.fixed(key.getKey().high)
                     .fixed(key.getKey().low)
                     .fixed(key.getValue().version)
-                    .fixed(key.getValue().fingerprint));
+                    .fixed(key.getValue().fingerprint)
+                    .fixed(key.getValue().stores));
     return out.toBytes();
   }
 
@@ -125,10 +152,8 @@ final class SettledWrites {
     Decoder in = new Decoder(table);
     for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
       KeyHash key = new KeyHash(in.fixed(), in.fixed());
-      KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed());
-      if (!keys.containsKey(key)) {
-        used(key, use);
-      }
+      KeyUse use = new KeyUse(version.applyAsLong(in.fixed()), in.fixed(), in.fixed());
+      used(key, keys.getOrDefault(key, use).and(use.stores));
     }
   }
 
@@ -172,6 +197,15 @@ final class SettledWrites {
             out.fixed(key.high).fixed(key.low).number(use.version).fixed(use.fingerprint));
   }
 
+  /** Each format adds only to the end of a snapshot. */
+  void encodeStores(Encoder out) {
+    keys.values().forEach(use -> out.fixed(use.stores));
+  }
+
+  void decodeStores(Decoder in) {
+    keys.replaceAll((_, use) -> use.and(in.fixed()));
+  }
+
   static SettledWrites decode(Decoder in) {
     SettledWrites settled = new SettledWrites();
     settled.floor = in.number();
@@ -181,7 +215,7 @@ final class SettledWrites {
       settled.ids.put(WriteId.decode(in), version);
     }
     for (int left = in.count(); left > 0; left--) {
-      settled.keys.put(new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.number(), in.fixed()));
+      settled.keys.put(new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.number(), in.fixed(), 0));
     }
     return settled;
   }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One shard's untruncated commits, and which of its replicas hold them. */
@@ -88,6 +89,10 @@ public final class ShardHistory {
     }
     return List.copyOf(
         newestFirst.reversed().subList(0, Math.min(LINKS_PER_REPLY, newestFirst.size())));
+  }
+
+  boolean includes(WriteId id) {
+    return commits.stream().anyMatch(commit -> commit.link.id().equals(id));
   }
 
   boolean isCurrent(Command.Holder holder) {
@@ -208,8 +213,10 @@ public final class ShardHistory {
       commits.clear();
       truncatedThrough = tail.base();
     }
+    Set<WriteId> known =
+        commits.stream().map(commit -> commit.link.id()).collect(Collectors.toSet());
     for (Link link : tail.links()) {
-      if (link.version() > lastCommit()) {
+      if (link.version() > lastCommit() && !known.contains(link.id())) {
         append(link.version(), link.id(), List.of());
       }
     }

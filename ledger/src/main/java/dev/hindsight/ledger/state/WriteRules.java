@@ -12,11 +12,13 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Dossier;
+import dev.hindsight.ledger.Hold;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
 import dev.hindsight.ledger.Waivers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -141,7 +143,13 @@ final class WriteRules {
     if (record.shards().length == 0 && !commit.idempotencyKey().isEmpty()) {
       books.facts.keyed(version);
     }
-    books.settled.committed(record.id(), commit.idempotencyKey(), version);
+    books.settled.committed(
+        record.id(),
+        commit.idempotencyKey(),
+        version,
+        Arrays.stream(record.shards())
+            .mapToLong(shard -> 1L << next.layout().shard(shard).store())
+            .reduce(0, (a, b) -> a | b));
     return new Outcome.Committed(version, previous);
   }
 
@@ -216,6 +224,12 @@ final class WriteRules {
       if (moved.epoch() != old.epoch() && books.isWaived(old)) {
         return abort(id, waiver(Reason.INVALID, old));
       }
+      Hold hold =
+          moved.epoch() == old.epoch() ? null : books.holdsOn(old.id()).findAny().orElse(null);
+      if (hold != null && (moved.retired() || !moved.voters().containsAll(old.voters()))) {
+        // Only its present voters have the write.
+        return abort(id, Refused.invalid(hold.refusal(books.catalog, -1).getMessage()));
+      }
       if (moved.epoch() != old.epoch()
           && !books
               .shards
@@ -237,7 +251,7 @@ final class WriteRules {
     books.facts.weigh(change, books.catalog, next);
     advanceTo(next);
     books.followLayout();
-    books.settled.committed(id, "", books.catalog.version());
+    books.settled.committed(id, "", books.catalog.version(), 0);
     return new Outcome.Committed(books.catalog.version(), List.of());
   }
 

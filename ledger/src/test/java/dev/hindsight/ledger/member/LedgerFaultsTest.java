@@ -26,6 +26,7 @@ import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
+import dev.hindsight.ledger.client.Restoration;
 import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.relay.Relay;
@@ -445,22 +446,21 @@ class LedgerFaultsTest {
     Namespaces used = Namespaces.of(Writes.iri("s").namespace());
     predicates.forEach(predicate -> contents.load(0, predicate, used, used, Counts.NONE));
 
-    ledger.admin.rebuild(
-        Writes.LAYOUT,
-        List.of(new LedgerAdmin.ReplicaReport(0, 500, List.of(), Set.of(), List.of())),
-        contents,
-        List.of(),
-        renewal());
+    rebuild(0, contents);
     assertTrue(ledger.read().summary().predicates().containsAll(predicates));
   }
 
   private void rebuild(int shard) {
+    rebuild(shard, CommitRecord.builder());
+  }
+
+  private void rebuild(int shard, CommitRecordBuilder contents) {
+    List<LedgerAdmin.ReplicaReport> replicas =
+        List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of(), List.of()));
     ledger.admin.rebuild(
-        Writes.LAYOUT,
-        List.of(new LedgerAdmin.ReplicaReport(shard, 500, List.of(), Set.of(), List.of())),
-        CommitRecord.builder(),
-        List.of(),
-        renewal());
+        new Restoration(Writes.LAYOUT, replicas, List.of(), List.of(), Long.MAX_VALUE)
+            .command(contents, List.of(), renewal()),
+        replicas);
   }
 
   private Command.Renewal renewal() {

@@ -39,13 +39,14 @@ class RollCallTest {
 
   private RollCall rollCall(String... others) {
     return new RollCall(
-        (node, _) -> {
-          asked.add(node);
-          return running.containsKey(node)
-              ? CompletableFuture.completedFuture(running.get(node))
-              : CompletableFuture.failedFuture(
-                  new HindsightException(ErrorCode.NODE_UNREACHABLE, node));
-        },
+        Writes.witnesses(
+            node -> {
+              asked.add(node);
+              return running.containsKey(node)
+                  ? CompletableFuture.completedFuture(running.get(node))
+                  : CompletableFuture.failedFuture(
+                      new HindsightException(ErrorCode.NODE_UNREACHABLE, node));
+            }),
         List.of(others));
   }
 

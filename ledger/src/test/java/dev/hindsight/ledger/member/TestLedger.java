@@ -83,10 +83,11 @@ public final class TestLedger implements AutoCloseable {
             names,
             networks.start(name),
             Writes.LAYOUT,
-            (node, fact) ->
-                replicasAnswer
-                    ? Writes.EMPTY_REPLICAS.ask(node, fact)
-                    : CompletableFuture.failedFuture(new IOException("down")),
+            Writes.witnesses(
+                node ->
+                    replicasAnswer
+                        ? Writes.EMPTY_REPLICAS.ask(node, 0)
+                        : CompletableFuture.failedFuture(new IOException("down"))),
             Courier.NONE,
             entriesPerSnapshot,
             _ -> {
@@ -138,7 +139,7 @@ public final class TestLedger implements AutoCloseable {
 
   /** A member's files whose names match. */
   List<Path> files(String member, String namePattern) {
-    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-4"))) {
+    try (Stream<Path> files = Files.walk(folder(member).resolve("raft-5"))) {
       return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
     } catch (IOException | UncheckedIOException changedMeanwhile) {
       return List.of();

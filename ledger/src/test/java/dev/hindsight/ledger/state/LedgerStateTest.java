@@ -36,6 +36,7 @@ import dev.hindsight.ledger.Testimony;
 import dev.hindsight.ledger.Waivers;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.ledger.client.Restoration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,19 @@ class LedgerStateTest {
           .forEach(holder -> state.execute(new Command.Applied(holder, 1)));
     }
     assertEquals(new Outcome.Duplicate(1), state.execute(new Command.Recall("key")));
+  }
+
+  @Test
+  void aKeyIsKnownByItsAliasAndRecordedWithoutIt() {
+    state.execute(
+        new Command.Commit(insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "old sum"));
+    state.execute(
+        new Command.Commit(
+            insert(0, "s", "p", "o"), LAYOUT.epoch(), holders, null, "name|secret sum"));
+    assertEquals(
+        new Outcome.Duplicate(1, List.of(0)), state.execute(new Command.Recall("new|old sum")));
+    assertEquals(
+        new Outcome.Duplicate(2, List.of(0)), state.execute(new Command.Recall("name|other sum")));
   }
 
   @Test
@@ -380,12 +394,22 @@ class LedgerStateTest {
     WriteId lost = Writes.id(0);
     WriteId orphan = Writes.id(0);
     List<Command.Tail> tails =
-        LedgerAdmin.tails(
-            List.of(
-                new LedgerAdmin.ReplicaReport(
-                    0, 7, List.of(new Link(7, 0, lost)), Set.of(), List.of()),
-                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(), List.of()),
-                new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(lost, orphan), List.of())));
+        new Restoration(
+                LAYOUT,
+                List.of(
+                    new LedgerAdmin.ReplicaReport(
+                        0, 7, List.of(new Link(7, 0, lost)), Set.of(), List.of()),
+                    new LedgerAdmin.ReplicaReport(1, 0, List.of(), Set.of(), List.of()),
+                    new LedgerAdmin.ReplicaReport(
+                        1, 0, List.of(), Set.of(lost, orphan), List.of())),
+                List.of(new Link(7, 0, lost)),
+                List.of(),
+                Long.MAX_VALUE)
+            .command(
+                CommitRecord.builder(),
+                List.of(),
+                new Command.Renewal(new Mark(1, Eras.GAP), Map.of(), List.of(), new byte[0]))
+            .tails();
     Command restore =
         new Command.Restore(
             1,

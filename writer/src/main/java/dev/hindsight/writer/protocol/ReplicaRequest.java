@@ -27,8 +27,14 @@ public sealed interface ReplicaRequest {
 
   /**
    * Asks a voter to apply its shard's commits up to this one, and sync. The reply is as to a stage.
+   *
+   * @param id of the write that should have this version, if that is known
    */
-  record Confirm(long version, boolean patient) implements ReplicaRequest {}
+  record Confirm(long version, boolean patient, @Nullable WriteId id) implements ReplicaRequest {
+    public Confirm(long version, boolean patient) {
+      this(version, patient, null);
+    }
+  }
 
   /**
    * Asks a node for its {@link Testimony}, once its dossier reaches a version. The shard's id is
@@ -152,7 +158,12 @@ public sealed interface ReplicaRequest {
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
     switch (this) {
-      case Confirm(long version, boolean patient) -> out.number(11).number(version).bool(patient);
+      case Confirm(long version, boolean patient, WriteId id) -> {
+        out.number(11).number(version).bool(patient).bool(id != null);
+        if (id != null) {
+          id.encode(out);
+        }
+      }
       case Testify(long leastFact) -> out.number(12).number(leastFact);
       case Note(Mark mark) -> mark.encode(out.number(40));
       case ReadDossier _ -> out.number(41);
@@ -231,7 +242,7 @@ public sealed interface ReplicaRequest {
                   .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
               in.list(Stray::decode),
               in.number());
-      case 11 -> new Confirm(in.number(), in.bool());
+      case 11 -> new Confirm(in.number(), in.bool(), in.bool() ? WriteId.decode(in) : null);
       case 12 -> new Testify(in.number());
       case 40 -> new Note(Mark.decode(in));
       case 41 -> new ReadDossier();

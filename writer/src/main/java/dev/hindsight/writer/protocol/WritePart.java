@@ -2,6 +2,7 @@ package dev.hindsight.writer.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Hold;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,13 +16,16 @@ import java.util.stream.Stream;
  * @param idempotencyKey the write's, or the empty string; kept for a ledger that has to be rebuilt
  * @param siblings of a write that was not staged, its other shards' {@link ShardBatch batches}.
  *     They let a rebuilt ledger make it whole
+ * @param stores the mask of the write's stores if it has several, or else 0: see {@link Hold}
  */
 public record WritePart(
     byte[] change,
     List<SegmentFile> subtracted,
     List<SegmentFile> added,
     String idempotencyKey,
-    byte[] siblings) {
+    byte[] siblings,
+    long stores) {
+
   private static final int OVERHEAD_BYTES = 160;
   private static final int FILE_BYTES = 48;
 
@@ -29,11 +33,15 @@ public record WritePart(
 
   public WritePart(
       byte[] change, List<SegmentFile> subtracted, List<SegmentFile> added, String idempotencyKey) {
-    this(change, subtracted, added, idempotencyKey, NO_SIBLINGS);
+    this(change, subtracted, added, idempotencyKey, NO_SIBLINGS, 0);
   }
 
   public WritePart withSiblings(byte[] batches) {
-    return new WritePart(change, subtracted, added, idempotencyKey, batches);
+    return new WritePart(change, subtracted, added, idempotencyKey, batches, stores);
+  }
+
+  public WritePart sharedBy(long mask) {
+    return new WritePart(change, subtracted, added, idempotencyKey, siblings, mask);
   }
 
   public boolean hasFiles() {
@@ -55,7 +63,10 @@ public record WritePart(
 
   public void encode(Encoder out) {
     encodeAlone(out);
-    out.bytes(siblings);
+    out.bytes(siblings).bool(stores != 0);
+    if (stores != 0) {
+      out.fixed(stores);
+    }
   }
 
   void encodeAlone(Encoder out) {
@@ -64,6 +75,12 @@ public record WritePart(
   }
 
   public static WritePart decode(Decoder in) {
+    WritePart part = decodeUnshared(in);
+    return in.bool() ? part.sharedBy(in.fixed()) : part;
+  }
+
+  /** Reads one that names no stores, as logs of format 3 have it. */
+  public static WritePart decodeUnshared(Decoder in) {
     return decodeAlone(in).withSiblings(in.bytes());
   }
 
